@@ -1,0 +1,20 @@
+package dev.piecewise.cli;
+
+/** The exit codes of every verb. Thrown, it ends the verb with one clear sentence. */
+public final class Exit extends RuntimeException {
+  public static final int HELD = 0;
+  public static final int FAILED = 1;
+  public static final int BAD_INPUT = 2;
+  public static final int INCONCLUSIVE = 3;
+
+  private final int code;
+
+  public Exit(int code, String sentence) {
+    super(sentence);
+    this.code = code;
+  }
+
+  int code() {
+    return code;
+  }
+}

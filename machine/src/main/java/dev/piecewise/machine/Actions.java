@@ -1,0 +1,15 @@
+package dev.piecewise.machine;
+
+import java.util.function.Consumer;
+
+/** Collects the steps that a {@link Spontaneous} machine offers. Any may be taken at any time. */
+public interface Actions {
+  /** A step that is taken sooner or later, so progress may rely on it. */
+  void will(String name, Consumer<ModelContext> step);
+
+  /** A step that may never be taken, such as a client's next request. */
+  void may(String name, Consumer<ModelContext> step);
+
+  /** A fault, such as a needless change of leader. Searches ration these, and stop them. */
+  void mishap(String name, Consumer<ModelContext> step);
+}

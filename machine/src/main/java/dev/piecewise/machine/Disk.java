@@ -1,0 +1,38 @@
+package dev.piecewise.machine;
+
+import java.util.List;
+
+/**
+ * A machine's ordered store of values. Reads see every earlier write at once. A crash keeps what
+ * was synced and some prefix of the later writes, each whole or not at all.
+ */
+public interface Disk {
+  /** A key with its value. */
+  record Row(Bytes key, Object value) {}
+
+  /** One part of a write. */
+  sealed interface Change {}
+
+  record Put(Bytes key, Object value) implements Change {}
+
+  record Delete(Bytes key) implements Change {}
+
+  /** Deletes from {@code from} up to but not including {@code to}. */
+  record DeleteRange(Bytes from, Bytes to) implements Change {}
+
+  /** The value under a key, or null. */
+  Object get(Bytes key);
+
+  /** The first {@code limit} rows from {@code from} up to but not including {@code to}. */
+  List<Row> scan(Bytes from, Bytes to, int limit);
+
+  /** Makes the changes in order, as one write. */
+  void write(List<? extends Change> changes);
+
+  default void put(Bytes key, Object value) {
+    write(List.of(new Put(key, value)));
+  }
+
+  /** Reminds once all the writes so far are durable. Syncs finish in the order they were asked. */
+  void sync(Object reminder);
+}

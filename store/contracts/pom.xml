@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.piecewise</groupId>
+    <artifactId>piecewise</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>piecewise-contracts</artifactId>
+  <description>Each component's messages, model and promises: all that teams share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-machine</artifactId>
+    </dependency>
+    <!-- For the checks package only. -->
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-checker</artifactId>
+    </dependency>
+  </dependencies>
+</project>
