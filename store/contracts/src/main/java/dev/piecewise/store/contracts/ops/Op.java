@@ -1,0 +1,53 @@
+package dev.piecewise.store.contracts.ops;
+
+import dev.piecewise.machine.Bytes;
+
+/** One step of a transaction, on one key. If any is false, the whole transaction is declined. */
+public sealed interface Op {
+  Bytes key();
+
+  /** Gives a {@link Result.Value}. */
+  record Get(Bytes key) implements Op {}
+
+  /** Gives 1 or 0. */
+  record Exists(Bytes key) implements Op {}
+
+  /** Gives the length of the value, or 0. */
+  record Length(Bytes key) implements Op {}
+
+  /** Gives the key's version, for {@link IfVersion}. */
+  record Version(Bytes key) implements Op {}
+
+  record Set(Bytes key, Bytes value) implements Op {}
+
+  /** Gives 1 if it wrote, or 0 if the key was there. */
+  record SetIfAbsent(Bytes key, Bytes value) implements Op {}
+
+  /** Gives 1 if it wrote, or 0 if the key was not there. */
+  record SetIfPresent(Bytes key, Bytes value) implements Op {}
+
+  /** Gives 1 if the key was there, or 0. */
+  record Delete(Bytes key) implements Op {}
+
+  /** Gives the new length. False if the value would be too long. */
+  record Append(Bytes key, Bytes tail) implements Op {}
+
+  /** Gives the new number, so unlike {@link Add} it is also a read. */
+  record Increment(Bytes key, long delta) implements Op {}
+
+  /** Gives nothing, so adds can run together. False if the sum is below {@code floor}. */
+  record Add(Bytes key, long delta, long floor) implements Op {
+    public Add(Bytes key, long delta) {
+      this(key, delta, Long.MIN_VALUE);
+    }
+  }
+
+  record IfEquals(Bytes key, Bytes value) implements Op {}
+
+  record IfAbsent(Bytes key) implements Op {}
+
+  record IfPresent(Bytes key) implements Op {}
+
+  /** False if the key was written since {@link Version} gave this number. */
+  record IfVersion(Bytes key, long version) implements Op {}
+}
