@@ -1,0 +1,115 @@
+package dev.piecewise.store.contracts.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import java.util.List;
+
+/**
+ * A replicated, ordered map from keys to values. Each replica serves one client, which has the same
+ * node and name.
+ *
+ * <p>A client can use the table only during a <em>reign</em>, from {@link Lead} to the next {@link
+ * Follow} or crash. Requests that name a reign which has ended are ignored. A replica may be
+ * deposed long before it says so. Until then it still answers reads, from a table that others have
+ * since changed, so <b>what a client has read is known to be fresh only once a later {@link Write}
+ * or {@link Confirm} is acknowledged</b>.
+ *
+ * <p>A reign's writes commit in order and without gaps. Those that were never acknowledged may
+ * still commit after the reign has ended, but not after a later reign has had any answer.
+ */
+public final class Table {
+  public static final Interface<Request> REPLICA = Interface.of("table", Request.class);
+  public static final Interface<Reply> CLIENT = Interface.of("table client", Reply.class);
+
+  /** The hint of a replica that knows no leader. */
+  public static final int NO_LEADER = -1;
+
+  /**
+   * Above every key: a client's keys never begin with this byte, though its ranges may end here.
+   */
+  public static final Bytes END = Bytes.wrap(new byte[] {(byte) 0xff});
+
+  private Table() {}
+
+  /** A stored value that may be large. Copies between replicas use this to bound their messages. */
+  public interface Sized {
+    int approximateBytes();
+  }
+
+  /** From a client to its replica. */
+  public sealed interface Request {
+    long reign();
+  }
+
+  /**
+   * Makes the changes in order, all or none.
+   *
+   * @param number 1 for a reign's first write, and one more for each that follows
+   */
+  public record Write(long reign, long number, List<Disk.Change> changes) implements Request {
+    public Write {
+      changes = List.copyOf(changes);
+    }
+  }
+
+  /** A request that is answered with {@link Rows}, in the order of asking. */
+  public sealed interface Query extends Request {
+    /** Any number that the client likes; it comes back in the answer. */
+    long id();
+  }
+
+  /** Asks for those of the keys that are present, in the order given. */
+  public record Read(long reign, long id, List<Bytes> keys) implements Query {
+    public Read {
+      keys = List.copyOf(keys);
+    }
+  }
+
+  /** Asks for the first {@code limit} rows from {@code from} up to but not including {@code to}. */
+  public record Scan(long reign, long id, Bytes from, Bytes to, int limit) implements Query {}
+
+  /**
+   * Asks whether the reign still holds. A deposed replica does not answer.
+   *
+   * @param number higher than that of the reign's previous {@code Confirm}
+   */
+  public record Confirm(long reign, long number) implements Request {}
+
+  /** From a replica to its client. */
+  public sealed interface Reply {}
+
+  /**
+   * A reign begins, and nobody else's write will show in it.
+   *
+   * @param reign 1 for the first since this node started, and one more for each that follows
+   */
+  public record Lead(long reign) implements Reply {}
+
+  /**
+   * The reign, if there was one, has ended. Sent again whenever the hint changes.
+   *
+   * @param leader the node to try instead, or {@link #NO_LEADER}; it may be wrong
+   */
+  public record Follow(int leader) implements Reply {}
+
+  /** This write is committed and durable. Each is acknowledged by itself, in order. */
+  public record Written(long reign, long number) implements Reply {}
+
+  /**
+   * Answers a query from the table as the reign found it, changed by exactly those of its writes
+   * whose {@link Written} came before this message.
+   */
+  public record Rows(long reign, long id, List<Disk.Row> rows) implements Reply {
+    public Rows {
+      rows = List.copyOf(rows);
+    }
+  }
+
+  /**
+   * The reign still held when this {@link Confirm} was asked. It answers the earlier ones too,
+   * which may get no answer of their own. It says nothing about writes that await their {@link
+   * Written}.
+   */
+  public record Confirmed(long reign, long number) implements Reply {}
+}
