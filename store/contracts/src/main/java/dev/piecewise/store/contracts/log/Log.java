@@ -1,0 +1,103 @@
+package dev.piecewise.store.contracts.log;
+
+import dev.piecewise.machine.Interface;
+import java.util.List;
+
+/**
+ * A replicated log of commands. Each replica has one client, with the same node and name, so the
+ * two are joined by a local link and crash together.
+ *
+ * <p>A <em>position</em> counts committed commands, from 1. Every replica applies the same command
+ * at the same position.
+ *
+ * <p>A <em>reign</em> lasts from a {@link Lead} to the next {@link Follow}. Its number is local: it
+ * counts this replica's reigns since the node started, from 1. A replica may be deposed long before
+ * it says so, even before its {@code Lead} arrives; only {@link Apply} and {@link Confirmed} prove
+ * anything. Requests that name a reign which is over are dropped.
+ *
+ * <p>The log stays available while a majority of its members is up and has caught up since it last
+ * started, or while all are up. It stays correct while at most one member's disk is damaged.
+ */
+public final class Log {
+  public static final Interface<Request> REPLICA = Interface.of("log", Request.class);
+  public static final Interface<Notice> CLIENT = Interface.of("log client", Notice.class);
+
+  /** In {@link Follow}: no leader is known. */
+  public static final int NOBODY = -1;
+
+  private Log() {}
+
+  /** From a client to its replica. */
+  public sealed interface Request {}
+
+  /**
+   * Asks for the commands after {@code applied}, a position that the client holds durably. It is
+   * sent once at each start and once for each {@link Fetch}; until then the replica says nothing.
+   */
+  public record Open(long applied) implements Request {}
+
+  /**
+   * Offers a command, which may be any value. Some prefix of a reign's proposals commits, in order
+   * and with nothing between them. That may happen after the reign is over, or after a crash.
+   */
+  public record Propose(long reign, Object command) implements Request {}
+
+  /** Asks whether this reign is still the newest. Within a reign, ids rise and are above 0. */
+  public record Confirm(long reign, long id) implements Request {}
+
+  /**
+   * The client holds everything up to a position that it has applied, durably, and can give other
+   * clients a copy. The replica may forget those commands.
+   */
+  public record Saved(long position) implements Request {}
+
+  /**
+   * Asks that these nodes be the members. Each must run a replica of this name, on an empty disk if
+   * it is new. A later request replaces this one. If the reign ends first, the change may or may
+   * not happen: ask the next leader.
+   */
+  public record ChangeMembers(long reign, List<Integer> members) implements Request {
+    public ChangeMembers {
+      members = List.copyOf(members);
+    }
+  }
+
+  /** From a replica to its client. */
+  public sealed interface Notice {}
+
+  /**
+   * The next committed command. During a reign these are that reign's own proposals, in order: a
+   * {@link Follow} comes before any other.
+   */
+  public record Apply(long position, Object command) implements Notice {}
+
+  /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
+  public record Lead(long reign) implements Notice {}
+
+  /**
+   * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.
+   */
+  public record Follow(int leader) implements Notice {}
+
+  /**
+   * Answers every {@link Confirm} of this reign up to {@code id}: when the replica took that
+   * request, no later reign had applied or confirmed anything, anywhere.
+   */
+  public record Confirmed(long reign, long id) implements Notice {}
+
+  /**
+   * The next commands are forgotten, so the client should copy the state of the client on node
+   * {@code from}, at position {@code atLeast} or later. Never sent during a reign.
+   *
+   * <p>The client answers with one {@link Open}. The source may be dead or behind, so the client
+   * must be able to give up: it opens where it was, and is told again whom to ask.
+   */
+  public record Fetch(int from, long atLeast) implements Notice {}
+
+  /** Answers this reign's latest {@link ChangeMembers}. The log no longer needs any other node. */
+  public record MembersChanged(long reign, List<Integer> members) implements Notice {
+    public MembersChanged {
+      members = List.copyOf(members);
+    }
+  }
+}
