@@ -1,0 +1,38 @@
+package dev.piecewise.store.contracts.store;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Result;
+import java.util.List;
+
+/** How a {@link Command} ended. */
+public sealed interface Answer {
+  /** Durable, and visible to every later request. */
+  record Committed(List<Result> results) implements Answer {}
+
+  /**
+   * At one point in the serial order, the operation at {@code index} was the first to be false.
+   * Nothing was written.
+   */
+  record Declined(int index, Failure why) implements Answer {}
+
+  /** This request had no effect and never will. */
+  record TryAgain() implements Answer {}
+
+  /** This request may have taken effect, or may take effect later. */
+  record InDoubt() implements Answer {}
+
+  /** The id belongs to a different transaction. Nothing was written. */
+  record IdReused() implements Answer {}
+
+  /** The deadline has passed and no outcome is on record. This request wrote nothing. */
+  record Expired() implements Answer {}
+
+  /** Nothing is on record for the id. */
+  record Unknown() implements Answer {}
+
+  /** Some keys, perhaps none, and the cursor to go on from. */
+  record Keys(long cursor, List<Bytes> keys) implements Answer {}
+
+  record Size(long keys) implements Answer {}
+}

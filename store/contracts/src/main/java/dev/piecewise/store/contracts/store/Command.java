@@ -1,0 +1,38 @@
+package dev.piecewise.store.contracts.store;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import java.util.List;
+
+/** What a client can ask. Any may be answered {@code TryAgain}, and any write {@code InDoubt}. */
+public sealed interface Command {
+  /**
+   * Runs one or more operations in order, all or none. Answered {@code Committed} with a result for
+   * each, or {@code Declined}.
+   */
+  record Run(List<Op> ops) implements Command {}
+
+  /**
+   * The same, at most once for an id. Answered {@code Committed} with no results, {@code Declined},
+   * {@code IdReused} or {@code Expired}.
+   */
+  record RunOnce(Bytes id, long untilMillis, List<Op> ops) implements Command {
+    /** The {@code untilMillis} of a transaction without a deadline. */
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+  }
+
+  /**
+   * Answered {@code Committed} with no results, {@code Declined} or {@code Unknown}. It waits for
+   * an attempt that is under way, which may have been answered already.
+   */
+  record Status(Bytes id) implements Command {}
+
+  /** Answered {@code Keys}. A walk starts and ends at cursor 0, and is no snapshot. */
+  record Scan(long cursor, int count) implements Command {}
+
+  /** Answered {@code Size}. Each shard is counted at a time of its own. */
+  record CountKeys() implements Command {}
+
+  /** Deletes every key, though not atomically. Answered {@code Committed} with no results. */
+  record Flush() implements Command {}
+}

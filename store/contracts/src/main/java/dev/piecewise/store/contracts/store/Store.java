@@ -1,0 +1,21 @@
+package dev.piecewise.store.contracts.store;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+
+/**
+ * The messages between a client and a coordinator, over a local link. Every request gets exactly
+ * one reply, unless the node crashes. Requests that are open together are concurrent: they take
+ * effect, and are answered, in any order.
+ */
+public final class Store {
+  public static final Interface<Request> COORDINATOR = Interface.of("coordinator", Request.class);
+  public static final Interface<Reply> CLIENT = Interface.of("store client", Reply.class);
+
+  private Store() {}
+
+  /** The client chooses {@code tag}, and may use it again once it has the reply. */
+  public record Request(Ref<Reply> client, long tag, Command command) {}
+
+  public record Reply(long tag, Answer answer) {}
+}
