@@ -27,6 +27,12 @@ public final class Log {
 
   private Log() {}
 
+  /** A command that may be large says so, and the log keeps its messages within bounds. */
+  public interface Sized {
+    /** Roughly how many bytes it takes to send. */
+    int sizeBytes();
+  }
+
   /** From a client to its replica. */
   public sealed interface Request {}
 

@@ -1,0 +1,306 @@
+package dev.piecewise.store.contracts.log.model;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.log.Log;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Everything that a {@link Log} may do: one list of committed commands, which each replica applies
+ * at its own pace, and one newest reign, whose proposals may still join that list.
+ *
+ * <p>It keeps what makes replication dangerous. A leader can be deposed without being told, or even
+ * before it is told that it leads. A deposed reign's proposals can commit until the next reign
+ * begins. Hints can be wrong, and a replica that lags can be sent to fetch a snapshot.
+ *
+ * <p>Its progress assumes what {@link Log} says of availability.
+ */
+public final class LogModel implements SharedModel<Log.Request> {
+  private final String name;
+  private final TreeMap<Integer, ModelReplica> replicas = new TreeMap<>();
+  private final List<Object> committed = new ArrayList<>();
+
+  /** The newest reign's proposals that have not committed, oldest first. */
+  private final List<Object> proposed = new ArrayList<>();
+
+  /** The first is preferred as the first leader. */
+  private List<Integer> members;
+
+  /** Every node that was ever a member, or asked to be. No other takes part. */
+  private final TreeSet<Integer> involved = new TreeSet<>();
+
+  /** The node that is in the newest reign, or {@code NOBODY} if that has followed or crashed. */
+  private int newest = NOBODY;
+
+  /** Whether a majority still supports the newest reign. */
+  private boolean supported;
+
+  /** Whether there has been any reign or crash, after which no leader is preferred. */
+  private boolean begun;
+
+  /** The highest position that any client holds durably, so that a replica may have forgotten. */
+  private long saved;
+
+  /** A log whose founders are {@code members}, with {@code spares} that may be asked to join. */
+  public LogModel(String name, List<Integer> members, List<Integer> spares) {
+    this.name = name;
+    this.members = List.copyOf(members);
+    involved.addAll(members);
+    members.forEach(node -> replicas.put(node, new ModelReplica(node)));
+    spares.forEach(node -> replicas.put(node, new ModelReplica(node)));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public List<Object> committed() {
+    return List.copyOf(committed);
+  }
+
+  /** The node whose reign a majority supports, or {@link Log#NOBODY}. */
+  public int leader() {
+    return supported ? newest : NOBODY;
+  }
+
+  /** Whether some replica has been deposed and has not said so. */
+  public boolean hasStaleLeader() {
+    return replicas.values().stream().anyMatch(each -> each.leading && each.node != leader());
+  }
+
+  /** Whether no proposal is on its way, and every running member has applied everything. */
+  public boolean isSettled() {
+    return proposed.isEmpty()
+        && members.stream()
+            .map(replicas::get)
+            .allMatch(each -> each.gone || (each.open && each.applied == committed.size()));
+  }
+
+  @Override
+  public void receive(Log.Request request, Context context) {
+    ModelReplica replica = replicas.get(context.self().node());
+    switch (request) {
+      case Log.Open(long applied) -> {
+        Require.ofSender(!replica.open, "Open answers a start or a Fetch, once");
+        Require.ofSender(applied <= committed.size(), "a client holds only committed commands");
+        replica.open = true;
+        replica.advanceTo(applied);
+        saved = Math.max(saved, applied);
+      }
+      case Log.Saved(long position) -> {
+        Require.ofSender(position <= replica.applied, "a client saves only what it has applied");
+        saved = Math.max(saved, position);
+      }
+      case Log.Propose(long reign, Object command) -> {
+        if (replica.isIn(reign) && replica.node == newest) {
+          proposed.add(command);
+        }
+      }
+      case Log.Confirm(long reign, long id) -> {
+        if (replica.isIn(reign) && replica.node == leader()) {
+          replica.confirmable.add(id);
+        }
+      }
+      case Log.ChangeMembers(long reign, List<Integer> wanted) -> {
+        Require.ofSender(
+            !wanted.isEmpty() && replicas.keySet().containsAll(wanted), "members run replicas");
+        if (replica.isIn(reign)) {
+          involved.addAll(wanted);
+          replica.wanted = replica.node == newest ? wanted : null;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {
+    var fresh = new ModelReplica(node);
+    fresh.gone = crash == Crash.FOR_GOOD;
+    replicas.put(node, fresh);
+    begun = true;
+    leave(node);
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    if (supported) {
+      actions.mishap("the leader is deposed", context -> supported = false);
+    }
+    for (int node : involved) {
+      ModelReplica replica = replicas.get(node);
+      if (replica.open) {
+        offerApply(replica, actions);
+        offerFollow(replica, actions);
+        if (replica.leading) {
+          offerAnswers(replica, actions);
+        } else {
+          offerLead(replica, actions);
+          offerFetch(replica, actions);
+        }
+      }
+    }
+  }
+
+  private void offerApply(ModelReplica replica, Actions actions) {
+    String step = replica.node + " applies";
+    Consumer<ModelContext> apply = context -> apply(replica, context);
+    if (replica.leading && replica.node != newest) {
+      if (replica.applied < replica.reignEnd) {
+        actions.may(step, apply);
+      }
+    } else if (replica.applied < committed.size()) {
+      offer(actions, replica.owed == 0 || !canFetch(replica), step, apply);
+    } else if (!proposed.isEmpty() && (!supported || replica.node == newest)) {
+      offer(actions, supported, step, apply);
+    }
+  }
+
+  private void apply(ModelReplica replica, ModelContext context) {
+    if (replica.applied == committed.size()) {
+      committed.add(proposed.removeFirst());
+    }
+    Object command = committed.get((int) replica.applied);
+    replica.advanceTo(replica.applied + 1);
+    tell(replica, new Log.Apply(replica.applied, command), context);
+  }
+
+  private void offerLead(ModelReplica replica, Actions actions) {
+    if (!supported && replica.applied == committed.size()) {
+      String step = replica.node + " leads";
+      if (begun ? members.contains(replica.node) : members.getFirst() == replica.node) {
+        actions.will(step, context -> takeOver(replica, context));
+      } else {
+        actions.mishap(step, context -> takeOver(replica, context));
+      }
+    }
+    if (begun) {
+      actions.mishap(replica.node + " leads too late", context -> announce(replica, context));
+    }
+  }
+
+  private void takeOver(ModelReplica replica, ModelContext context) {
+    if (newest != NOBODY) {
+      replicas.get(newest).reignEnd = committed.size();
+    }
+    proposed.clear();
+    newest = replica.node;
+    supported = true;
+    begun = true;
+    announce(replica, context);
+  }
+
+  private void announce(ModelReplica replica, ModelContext context) {
+    replica.leading = true;
+    replica.hint = NOBODY;
+    tell(replica, new Log.Lead(++replica.reigns), context);
+  }
+
+  private void offerAnswers(ModelReplica replica, Actions actions) {
+    for (long id : replica.confirmable) {
+      offer(
+          actions,
+          replica.node == leader(),
+          replica.node + " confirms " + id,
+          context -> {
+            replica.confirmable.removeIf(each -> each <= id);
+            tell(replica, new Log.Confirmed(replica.reigns, id), context);
+          });
+    }
+    if (replica.wanted != null) {
+      offer(
+          actions,
+          replica.node == leader(),
+          replica.node + " changes the members",
+          context -> changeMembers(replica, context));
+    }
+  }
+
+  private void changeMembers(ModelReplica replica, ModelContext context) {
+    members = replica.wanted;
+    replica.wanted = null;
+    if (replica.node == newest && !members.contains(newest)) {
+      supported = false;
+    }
+    tell(replica, new Log.MembersChanged(replica.reigns, members), context);
+  }
+
+  private void offerFollow(ModelReplica replica, Actions actions) {
+    var hints = new ArrayList<>(involved);
+    hints.add(NOBODY);
+    for (int hint : hints) {
+      if (hint == replica.node || (hint == replica.hint && !replica.leading)) {
+        continue;
+      }
+      String step = replica.node + " follows " + (hint == NOBODY ? "nobody" : hint);
+      Consumer<ModelContext> follow =
+          context -> {
+            replica.follow(hint);
+            leave(replica.node);
+            tell(replica, new Log.Follow(hint), context);
+          };
+      if (hint == leader() && (supported || replica.leading)) {
+        actions.will(step, follow);
+      } else {
+        actions.mishap(step, follow);
+      }
+    }
+  }
+
+  private void offerFetch(ModelReplica replica, Actions actions) {
+    for (long position = replica.applied + 1; position <= saved; position++) {
+      for (int from : involved) {
+        if (from == replica.node) {
+          continue;
+        }
+        var fetch = new Log.Fetch(from, position);
+        String step = replica.node + " fetches " + position + " from " + from;
+        Consumer<ModelContext> ask =
+            context -> {
+              replica.open = false;
+              replica.owed = fetch.atLeast();
+              tell(replica, fetch, context);
+            };
+        if (position == replica.owed && replicas.get(from).applied >= position) {
+          actions.will(step, ask);
+        } else {
+          actions.mishap(step, ask);
+        }
+      }
+    }
+  }
+
+  /** While another client has what this one was told to fetch, progress rests on the copy. */
+  private boolean canFetch(ModelReplica replica) {
+    return replicas.values().stream().anyMatch(other -> other.applied >= replica.owed);
+  }
+
+  private void leave(int node) {
+    if (node == newest) {
+      newest = NOBODY;
+      supported = false;
+    }
+  }
+
+  private void tell(ModelReplica replica, Log.Notice notice, ModelContext context) {
+    context.at(Log.REPLICA.at(replica.node, name)).send(Log.CLIENT.at(replica.node, name), notice);
+  }
+
+  private static void offer(
+      Actions actions, boolean certain, String name, Consumer<ModelContext> step) {
+    if (certain) {
+      actions.will(name, step);
+    } else {
+      actions.may(name, step);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.piecewise.store.contracts.log.model;
+
+import dev.piecewise.store.contracts.log.Log;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What {@link LogModel} knows of one replica. A crash replaces it with a fresh one. */
+final class ModelReplica {
+  final int node;
+  boolean gone;
+
+  /** Whether the client has opened the stream since it started or was told to fetch. */
+  boolean open;
+
+  long applied;
+
+  /** The position that the client was told to fetch, until it gets there; else 0. */
+  long owed;
+
+  int hint = Log.NOBODY;
+  long reigns;
+  boolean leading;
+
+  /** Once a later reign has begun: the last position that this one filled. Else 0. */
+  long reignEnd;
+
+  /** Requests that came while the reign was the newest, and are not answered yet. */
+  final List<Long> confirmable = new ArrayList<>();
+
+  /** The members that this reign was last asked for, or null. */
+  List<Integer> wanted;
+
+  ModelReplica(int node) {
+    this.node = node;
+  }
+
+  boolean isIn(long reign) {
+    return leading && reign == reigns;
+  }
+
+  void advanceTo(long position) {
+    applied = position;
+    if (applied >= owed) {
+      owed = 0;
+    }
+  }
+
+  void follow(int leader) {
+    hint = leader;
+    leading = false;
+    reignEnd = 0;
+    confirmable.clear();
+    wanted = null;
+  }
+}
