@@ -1,0 +1,73 @@
+package dev.piecewise.store.contracts.store.model;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command.RunOnce;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The data and the ids on record, as one thread with no faults would keep them. */
+final class SerialStore {
+  private record Outcome(RunOnce transaction, Answer answer) {}
+
+  private final TreeMap<Bytes, Cell> cells;
+  private final TreeMap<Bytes, Outcome> outcomes = new TreeMap<>();
+
+  /** Deadlines up to this one have passed for good, since an id with one was forgotten. */
+  private long passedMillis = Long.MIN_VALUE;
+
+  SerialStore(Map<Bytes, Cell> opening) {
+    cells = new TreeMap<>(opening);
+  }
+
+  Cell cell(Bytes key) {
+    return cells.getOrDefault(key, Cell.ABSENT);
+  }
+
+  Answer run(List<Op> ops) {
+    return switch (Meaning.run(ops, this::cell)) {
+      case Meaning.FailedAt failed -> new Answer.Declined(failed.index(), failed.why());
+      case Meaning.AllHeld held -> {
+        cells.putAll(held.writes());
+        yield new Answer.Committed(held.results());
+      }
+    };
+  }
+
+  /** The answer to a transaction that must not run, if it is one. */
+  Optional<Answer> refusal(RunOnce transaction) {
+    Outcome outcome = outcomes.get(transaction.id());
+    if (outcome != null) {
+      boolean same = outcome.transaction().equals(transaction);
+      return Optional.of(same ? outcome.answer() : new Answer.IdReused());
+    }
+    return transaction.untilMillis() <= passedMillis
+        ? Optional.of(new Answer.Expired())
+        : Optional.empty();
+  }
+
+  Answer record(RunOnce transaction, Answer answer) {
+    outcomes.put(transaction.id(), new Outcome(transaction, answer));
+    return answer;
+  }
+
+  Answer status(Bytes id) {
+    return outcomes.containsKey(id) ? outcomes.get(id).answer() : new Answer.Unknown();
+  }
+
+  List<Bytes> ids() {
+    return List.copyOf(outcomes.keySet());
+  }
+
+  void forget(Bytes id) {
+    long untilMillis = outcomes.remove(id).transaction().untilMillis();
+    if (untilMillis != RunOnce.NO_DEADLINE) {
+      passedMillis = Math.max(passedMillis, untilMillis);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.piecewise.store.contracts.store.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The whole cluster as one store, behind every coordinator's address. A transaction takes effect in
+ * one step between its request and its reply, which is strict serializability. A write whose reply
+ * was {@code InDoubt}, or whose coordinator crashed, may take that step at any later time.
+ */
+public final class StoreModel implements SharedModel<Store.Request> {
+  /** How far a request has come. */
+  private sealed interface Stage {}
+
+  private record Waiting(Command command) implements Stage {}
+
+  /** Found false, which binds the id only once it is on record. */
+  private record Declining(RunOnce transaction, Answer decline) implements Stage {}
+
+  /** A command on the whole keyspace visits each key at a time of its own. */
+  private record Sweeping(Command command, List<Bytes> ahead, List<Bytes> found) implements Stage {}
+
+  private record Done(Answer answer) implements Stage {}
+
+  private record Caller(Ref<?> coordinator, Ref<Store.Reply> client, long tag) {}
+
+  private record Open(Caller caller, Stage stage) {}
+
+  private final SerialStore store;
+  private final List<Bytes> keys;
+  private final boolean forgets;
+  private final TreeMap<String, Open> open = new TreeMap<>();
+  private final List<Stage> abandoned = new ArrayList<>();
+
+  /**
+   * @param opening every key that a sweep can meet, with what it holds at first
+   * @param forgets whether the retention time of ids can end
+   */
+  public StoreModel(Map<Bytes, Cell> opening, boolean forgets) {
+    this.store = new SerialStore(opening);
+    this.keys = opening.keySet().stream().sorted().sorted(Comparator.comparing(Slots::of)).toList();
+    this.forgets = forgets;
+  }
+
+  /** What a key holds now, for invariants. */
+  public Cell cell(Bytes key) {
+    return store.cell(key);
+  }
+
+  @Override
+  public void receive(Store.Request request, Context context) {
+    var caller = new Caller(context.self(), request.client(), request.tag());
+    Require.ofSender(caller.client().node() == context.self().node(), "clients are local");
+    Stage first =
+        switch (request.command()) {
+          case Command.Scan _, Command.CountKeys _, Command.Flush _ ->
+              new Sweeping(request.command(), keys, List.of());
+          case Command.Run _, RunOnce _, Command.Status _ -> new Waiting(request.command());
+        };
+    String name = "%s #%d at %s".formatted(caller.client(), caller.tag(), caller.coordinator());
+    Require.ofSender(open.put(name, new Open(caller, first)) == null, "open tags differ");
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    open.forEach((name, request) -> offer(name, request.caller(), request.stage(), actions));
+    for (Stage stage : abandoned.stream().distinct().toList()) {
+      actions.may(
+          "late " + stage,
+          context -> {
+            abandoned.remove(stage);
+            abandon(advance(stage, context));
+          });
+    }
+    if (forgets) {
+      store.ids().forEach(id -> actions.mishap("forget " + id, _ -> store.forget(id)));
+    }
+  }
+
+  private void offer(String name, Caller caller, Stage stage, Actions actions) {
+    if (stage instanceof Done(Answer answer)) {
+      actions.will("answer " + name, context -> reply(name, answer, context));
+    } else {
+      actions.will(
+          "perform " + name, context -> open.put(name, new Open(caller, advance(stage, context))));
+    }
+    if (stage instanceof Waiting || (stage instanceof Sweeping && !mayWrite(stage))) {
+      actions.mishap("refuse " + name, context -> reply(name, new Answer.TryAgain(), context));
+    }
+    if (stage instanceof Done || mayWrite(stage)) {
+      actions.mishap(
+          "doubt " + name,
+          context -> {
+            abandon(stage);
+            reply(name, new Answer.InDoubt(), context);
+          });
+    }
+    if (stage instanceof Waiting(RunOnce late)
+        && late.untilMillis() != RunOnce.NO_DEADLINE
+        && store.status(late.id()) instanceof Answer.Unknown) {
+      // A clock may show any time, so this does not bind other requests.
+      var expired = new Open(caller, new Done(new Answer.Expired()));
+      actions.mishap("expire " + name, _ -> open.put(name, expired));
+    }
+  }
+
+  private Stage advance(Stage stage, Context context) {
+    return switch (stage) {
+      case Waiting(Command.Run run) -> new Done(store.run(run.ops()));
+      case Waiting(Command.Status status) -> new Done(store.status(status.id()));
+      case Waiting(RunOnce transaction) -> runOnce(transaction);
+      case Declining(RunOnce transaction, Answer decline) ->
+          new Done(store.refusal(transaction).orElseGet(() -> store.record(transaction, decline)));
+      case Sweeping sweep -> sweep.ahead().isEmpty() ? finish(sweep) : visit(sweep, context);
+      case Waiting _, Done _ -> throw new IllegalStateException(stage.toString());
+    };
+  }
+
+  private Stage runOnce(RunOnce transaction) {
+    Optional<Answer> refusal = store.refusal(transaction);
+    if (refusal.isPresent()) {
+      return new Done(refusal.get());
+    }
+    Answer answer = store.run(transaction.ops());
+    return answer instanceof Answer.Declined
+        ? new Declining(transaction, answer)
+        : new Done(store.record(transaction, new Answer.Committed(List.of())));
+  }
+
+  private Stage visit(Sweeping sweep, Context context) {
+    Bytes key = context.choose(sweep.ahead());
+    boolean flush = sweep.command() instanceof Command.Flush;
+    if (flush) {
+      store.run(List.of(new Op.Delete(key)));
+    }
+    boolean present = store.cell(key).isPresent();
+    Stream<Bytes> found =
+        keys.stream().filter(each -> sweep.found().contains(each) || (present && each.equals(key)));
+    Stream<Bytes> ahead = sweep.ahead().stream().filter(each -> !each.equals(key));
+    return new Sweeping(sweep.command(), ahead.toList(), found.toList());
+  }
+
+  private static Stage finish(Sweeping sweep) {
+    return new Done(
+        switch (sweep.command()) {
+          case Command.Scan _ -> new Answer.Keys(0, sweep.found());
+          case Command.CountKeys _ -> new Answer.Size(sweep.found().size());
+          default -> new Answer.Committed(List.of());
+        });
+  }
+
+  private void reply(String name, Answer answer, ModelContext context) {
+    Caller caller = open.remove(name).caller();
+    context.at(caller.coordinator()).send(caller.client(), new Store.Reply(caller.tag(), answer));
+  }
+
+  private void abandon(Stage stage) {
+    if (mayWrite(stage)) {
+      abandoned.add(stage);
+      abandoned.sort(Comparator.comparing(Stage::toString));
+    }
+  }
+
+  private static boolean mayWrite(Stage stage) {
+    return switch (stage) {
+      case Waiting(Command.Run run) -> run.ops().stream().anyMatch(Meaning::mayWrite);
+      case Waiting waiting -> waiting.command() instanceof RunOnce;
+      case Sweeping sweep -> sweep.command() instanceof Command.Flush;
+      case Declining _ -> true;
+      case Done _ -> false;
+    };
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {
+    for (String name : List.copyOf(open.keySet())) {
+      if (open.get(name).caller().coordinator().node() == node) {
+        abandon(open.remove(name).stage());
+      }
+    }
+  }
+}
