@@ -1,0 +1,16 @@
+package dev.piecewise.store.contracts.shard;
+
+/**
+ * A transaction's place in the queues, which all its attempts share: the older goes first. Only
+ * speed and fairness rest on it, so clocks may be wrong and ages may be equal.
+ *
+ * @param tieBreak best if it differs between transactions that begin in the same millisecond
+ */
+public record Age(long bornMillis, long tieBreak) implements Comparable<Age> {
+  /** The older is the lesser. */
+  @Override
+  public int compareTo(Age other) {
+    int byBirth = Long.compare(bornMillis, other.bornMillis);
+    return byBirth != 0 ? byBirth : Long.compare(tieBreak, other.tieBreak);
+  }
+}

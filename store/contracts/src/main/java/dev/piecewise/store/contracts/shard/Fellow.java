@@ -1,0 +1,52 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+
+/**
+ * What shards say to each other, to finish stalled attempts and to forget finished ones. Questions
+ * go to every replica of the other shard, and only its leader answers.
+ */
+public final class Fellow {
+  public static final Interface<Message> SHARD = Interface.of("fellow shard", Message.class);
+
+  private Fellow() {}
+
+  /** The address of a shard's replica on a node. */
+  public static Ref<Message> at(int node, int shard) {
+    return SHARD.at(node, Integer.toString(shard));
+  }
+
+  /** From one shard to another. */
+  public sealed interface Message {}
+
+  /** Asks for the vote on a part, and has it refused if there is none yet. */
+  public record Resolve(Attempt attempt, int slot, Ref<Message> asker) implements Message {}
+
+  /** Answers a {@link Resolve}, unless the attempt is forgotten: then nobody is in doubt. */
+  public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}
+
+  /** As much of a vote as it takes to decide. */
+  public enum Stance {
+    YES,
+    DECLINED,
+    NO;
+
+    public static Stance of(Vote vote) {
+      return switch (vote) {
+        case Vote.Yes _ -> YES;
+        case Vote.Declined _ -> DECLINED;
+        case Vote.No _ -> NO;
+      };
+    }
+  }
+
+  /** Asks a shard to refuse, from now on, the new attempts that are stamped below this. */
+  public record Seal(long below, Ref<Message> asker) implements Message {}
+
+  /**
+   * Answers a {@link Seal}: the shard has no undecided attempt stamped below this, and never will.
+   * Once every shard has said so, nobody can need the votes on those attempts.
+   */
+  public record Settled(int shard, long below) implements Message {}
+}

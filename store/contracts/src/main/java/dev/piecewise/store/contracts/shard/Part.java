@@ -1,0 +1,31 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
+import java.util.List;
+import java.util.Optional;
+
+/** One shard's share of a transaction. The claim, if there is one, is judged first. */
+public record Part(Optional<Claim> claim, List<Op> ops) {
+  public Part {
+    ops = List.copyOf(ops);
+    Require.that(claim.isPresent() || !ops.isEmpty(), "a part has something to do");
+  }
+
+  /**
+   * Puts an outcome on record for an id that has none, if the attempt commits. Ids are apart from
+   * keys, but placed as keys are. A decline is recorded by a claim with no operations.
+   */
+  public record Claim(Bytes id, Outcome outcome) {}
+
+  public static Part of(Op... ops) {
+    return new Part(Optional.empty(), List.of(ops));
+  }
+
+  /** The slot that names this part. Only the slot's owner may vote on the part. */
+  public int slot() {
+    return Slots.of(claim.isPresent() ? claim.get().id() : ops.getFirst().key());
+  }
+}

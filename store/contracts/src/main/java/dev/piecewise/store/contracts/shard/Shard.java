@@ -1,0 +1,119 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.util.List;
+
+/**
+ * A shard: the keys and ids of some slots, and the votes on the attempts that touch them. Its
+ * replicas answer at {@code REPLICA.at(node, "7")}, named by the shard's decimal id. Any message
+ * may be lost, so a coordinator resends until it is answered. Resending is always harmless.
+ *
+ * <p>A shard that waits too long for a {@link Decide} finds the decision out by itself (see {@link
+ * Fellow}), so a coordinator may stop at any time.
+ */
+public final class Shard {
+  public static final Interface<Request> REPLICA = Interface.of("shard", Request.class);
+  public static final Interface<Reply> CLIENT = Interface.of("shard client", Reply.class);
+
+  /** The hint of a replica that knows no leader. */
+  public static final int NO_LEADER = -1;
+
+  private Shard() {}
+
+  /** The address of a shard's replica on a node. */
+  public static Ref<Request> at(int node, int shard) {
+    return REPLICA.at(node, Integer.toString(shard));
+  }
+
+  /** From a coordinator to a shard. */
+  public sealed interface Request {}
+
+  /**
+   * Asks for a vote; answered by {@link Voted} or {@link Forgotten}. An attempt with one part is
+   * decided with its vote, and needs no {@link Decide}.
+   *
+   * @param slots the {@link Part#slot} of every part, this one included; one for each shard
+   */
+  public record Prepare(Attempt attempt, Age age, List<Integer> slots, Part part, Ref<Reply> client)
+      implements Request {
+    public Prepare {
+      slots = List.copyOf(slots);
+    }
+  }
+
+  /** Asks for the vote on a part, and has it refused if there is none yet. Answered as above. */
+  public record Withdraw(Attempt attempt, int slot, Ref<Reply> client) implements Request {}
+
+  /**
+   * Tells the decision, and is not answered. The sender promises that it has seen a {@link Vote.No}
+   * or else the votes on all parts, and that {@code commit} is true exactly if all are yes.
+   */
+  public record Decide(Attempt attempt, boolean commit) implements Request {}
+
+  /**
+   * Asks what the vote on a part would be, at some moment between this request and its {@link
+   * Voted}. Nothing is written, logged or held. This serves reads within one shard, and with a
+   * claim it looks up an id.
+   */
+  public record Read(Attempt attempt, Part part, Ref<Reply> client) implements Request {}
+
+  /**
+   * Asks for about {@code limit} keys in the order of their {@link Cursors cursors}; answered by
+   * {@link Keys}. To flush a shard, scan it and delete what is found.
+   */
+  public record Scan(Attempt attempt, long cursor, int limit, Ref<Reply> client)
+      implements Request {}
+
+  /** Asks how many keys the shard has; answered by {@link Counted}. */
+  public record Count(Attempt attempt, Ref<Reply> client) implements Request {}
+
+  /** Asks a replica who leads; answered by {@link Leader}. */
+  public record Probe(Ref<Reply> client) implements Request {}
+
+  /** From a shard to a coordinator. */
+  public sealed interface Reply {}
+
+  /** The vote on the part that {@code slot} names. */
+  public record Voted(Attempt attempt, int slot, Vote vote) implements Reply {}
+
+  /** The attempt is so old that the vote, if there was one, is forgotten. It may have committed. */
+  public record Forgotten(Attempt attempt, int slot) implements Reply {}
+
+  /**
+   * Every key that was there throughout the scan, with a cursor from the one asked up to but not
+   * including {@code next}, and no key that was absent throughout. It may be none.
+   *
+   * @param next where to go on, perhaps in another shard; {@link Cursors#END} after the last slot
+   */
+  public record Keys(Attempt attempt, List<Bytes> keys, long next) implements Reply {
+    public Keys {
+      keys = List.copyOf(keys);
+    }
+  }
+
+  /** Counts every key that was there throughout, and no key that was absent throughout. */
+  public record Counted(Attempt attempt, long keys) implements Reply {}
+
+  /**
+   * Advice, which may be stale or wrong. It says nothing about any attempt, since a copy of the
+   * same request may have been served.
+   */
+  public sealed interface Hint extends Reply {}
+
+  /**
+   * The replica on {@code node} thinks that {@code leader} leads. It answers every request that way
+   * unless it leads. A shard without a majority soon says {@link #NO_LEADER}.
+   */
+  public record Leader(int shard, int node, int leader) implements Hint {}
+
+  /** The shard has too much work, and dropped a request. Start nothing new there for a moment. */
+  public record Overloaded(int shard) implements Hint {}
+
+  /** In this epoch of the map, the shard does not own all that a request named, and dropped it. */
+  public record NotOwner(int shard, long epoch) implements Hint {}
+
+  /** The shard refuses attempts stamped below this. Sent along with each answer to one of those. */
+  public record Sealed(long below) implements Hint {}
+}

@@ -1,0 +1,42 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Result;
+import java.util.List;
+
+/**
+ * A shard's durable and unchangeable word on its part of an attempt. The attempt is committed
+ * exactly when every part has a {@link Yes}.
+ *
+ * <p>A {@code Yes} or a {@link Declined} stays true until the attempt is decided. So if all parts
+ * have one of these, they were all true together when the last was cast, which is the attempt's
+ * place in the serial order.
+ */
+public sealed interface Vote {
+  /** Every operation holds, with these results, and the id is free. */
+  record Yes(List<Result> results) implements Vote {
+    public Yes {
+      results = List.copyOf(results);
+    }
+  }
+
+  /** The id is free, and the part's operation at {@code index} is its first false one. */
+  record Declined(int index, Failure why) implements Vote {}
+
+  /** A vote that aborts the attempt whatever the others are. */
+  sealed interface No extends Vote {}
+
+  /** The id has this outcome already. */
+  record Known(Outcome outcome) implements No {}
+
+  /** The id has no outcome on record, but its deadline is so old that one may be forgotten. */
+  record Expired() implements No {}
+
+  /** Says nothing about the data. */
+  enum Refused implements No {
+    /** It stood in another's way, was withdrawn, or came too late. A new attempt may do better. */
+    CONFLICT,
+    /** The shard is overloaded, or the keys have long been held by an attempt in doubt. */
+    BUSY
+  }
+}

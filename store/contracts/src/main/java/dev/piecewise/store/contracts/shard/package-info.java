@@ -1,0 +1,5 @@
+/**
+ * What a coordinator, or a fellow shard, may ask of a shard. Start with {@link
+ * dev.piecewise.store.contracts.shard.Shard}.
+ */
+package dev.piecewise.store.contracts.shard;
