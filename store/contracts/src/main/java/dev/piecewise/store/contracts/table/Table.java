@@ -72,9 +72,19 @@ public final class Table {
   /**
    * Asks whether the reign still holds. A deposed replica does not answer.
    *
-   * @param number higher than that of the reign's previous {@code Confirm}
+   * @param number above 0, and above that of the reign's previous {@code Confirm}
    */
   public record Confirm(long reign, long number) implements Request {}
+
+  /**
+   * Asks that these nodes hold the replicas. A later request replaces this one. If the reign ends
+   * first, the change may or may not happen: ask the next leader.
+   */
+  public record ChangeMembers(long reign, List<Integer> members) implements Request {
+    public ChangeMembers {
+      members = List.copyOf(members);
+    }
+  }
 
   /** From a replica to its client. */
   public sealed interface Reply {}
@@ -112,4 +122,11 @@ public final class Table {
    * Written}.
    */
   public record Confirmed(long reign, long number) implements Reply {}
+
+  /** Answers the reign's latest {@link ChangeMembers}. The table needs no other node any more. */
+  public record MembersChanged(long reign, List<Integer> members) implements Reply {
+    public MembersChanged {
+      members = List.copyOf(members);
+    }
+  }
 }

@@ -1,0 +1,58 @@
+package dev.piecewise.store.contracts.table.model;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What a table holds at one time, and so the meaning of writes and queries. */
+public record Contents(List<Disk.Row> rows) {
+  public static final Contents EMPTY = new Contents(List.of());
+
+  public Contents {
+    rows = List.copyOf(rows);
+  }
+
+  public static Contents of(Map<Bytes, ?> values) {
+    return new Contents(rowsOf(new TreeMap<>(values)));
+  }
+
+  public Contents after(List<Disk.Change> changes) {
+    var values = new TreeMap<>(values());
+    for (Disk.Change change : changes) {
+      switch (change) {
+        case Disk.Put(var key, var value) -> values.put(key, value);
+        case Disk.Delete(var key) -> values.remove(key);
+        case Disk.DeleteRange(var from, var to) -> values.subMap(from, to).clear();
+      }
+    }
+    return new Contents(rowsOf(values));
+  }
+
+  public List<Disk.Row> answer(Table.Query query) {
+    NavigableMap<Bytes, Object> values = values();
+    return switch (query) {
+      case Table.Read read ->
+          read.keys().stream()
+              .filter(values::containsKey)
+              .map(key -> new Disk.Row(key, values.get(key)))
+              .toList();
+      case Table.Scan scan ->
+          rowsOf(values.subMap(scan.from(), scan.to())).stream().limit(scan.limit()).toList();
+    };
+  }
+
+  public NavigableMap<Bytes, Object> values() {
+    var values = new TreeMap<Bytes, Object>();
+    rows.forEach(row -> values.put(row.key(), row.value()));
+    return Collections.unmodifiableNavigableMap(values);
+  }
+
+  private static List<Disk.Row> rowsOf(Map<Bytes, ?> values) {
+    return values.entrySet().stream().map(e -> new Disk.Row(e.getKey(), e.getValue())).toList();
+  }
+}

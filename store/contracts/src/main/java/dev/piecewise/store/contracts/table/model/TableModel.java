@@ -1,0 +1,163 @@
+package dev.piecewise.store.contracts.table.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.ModelReign.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Everything that a replicated table may do. It keeps what makes one dangerous: deposed leaders
+ * that go on answering from an old table, acknowledgements that come late or never, and writes that
+ * land after their leader has stepped down or crashed.
+ *
+ * <p>It holds no log and no followers, since a client sees a lagging replica only when that leads.
+ * Whether a write committed is decided when it first shows: at its acknowledgement, or when the
+ * next reign begins.
+ */
+public final class TableModel implements SharedModel<Table.Request> {
+  private final String name;
+  private final List<Integer> nodes;
+
+  /** For each node that is not gone for good, how many reigns it has begun since it started. */
+  private final TreeMap<Integer, Long> reignsBegun = new TreeMap<>();
+
+  /** The reigns whose clients have not been told of their end, by node. */
+  private final TreeMap<Integer, ModelReign> reigns = new TreeMap<>();
+
+  /** While nobody leads, the table that the last leader knew of; otherwise null. */
+  private Contents leftContents;
+
+  /** While nobody leads, the last leader's open writes. Any prefix of them may have committed. */
+  private final List<Table.Write> leftWrites = new ArrayList<>();
+
+  public TableModel(String name, List<Integer> nodes, Contents initial) {
+    this.name = name;
+    this.nodes = List.copyOf(nodes);
+    this.leftContents = initial;
+    nodes.forEach(node -> reignsBegun.put(node, 0L));
+  }
+
+  /** The name that this table's replicas and clients share. */
+  public String name() {
+    return name;
+  }
+
+  /** The table with every write that is certain to have committed. */
+  public Contents committed() {
+    ModelReign newest = newest();
+    return newest == null ? leftContents : newest.acknowledged();
+  }
+
+  /**
+   * The writes after {@link #committed}, of which any prefix may yet turn out to have committed.
+   */
+  public List<Table.Write> open() {
+    ModelReign newest = newest();
+    return List.copyOf(newest == null ? leftWrites : newest.unacknowledged());
+  }
+
+  /** How many clients have been told that they lead, and not yet that they have stopped. */
+  public int claimants() {
+    return reigns.size();
+  }
+
+  @Override
+  public void receive(Table.Request request, Context context) {
+    int node = context.self().node();
+    long latest = reignsBegun.get(node);
+    Require.ofSender(request.reign() <= latest, "a request names a reign that was announced");
+    if (request.reign() == latest && reigns.containsKey(node)) {
+      reigns.get(node).take(request);
+    }
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {
+    endReign(node);
+    if (crash == Crash.FOR_GOOD) {
+      reignsBegun.remove(node);
+    } else {
+      reignsBegun.put(node, 0L);
+    }
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    for (int node : reignsBegun.keySet()) {
+      String who = "node " + node;
+      ModelReign reign = reigns.get(node);
+      if (reign == null) {
+        if (newest() == null) {
+          actions.will(who + " leads", step -> lead(node, step));
+        } else {
+          actions.mishap(who + " takes over", step -> lead(node, step));
+        }
+        actions.mishap(who + " makes a false start", step -> startFalsely(node, step));
+      } else {
+        reign.offer(who, actions, (step, reply) -> send(node, reply, step));
+        if (!reign.isNewest()) {
+          actions.will(who + " learns it is deposed", step -> follow(node, Table.NO_LEADER, step));
+        }
+      }
+      actions.mishap(who + " follows anyone", step -> follow(node, anyHint(node, step), step));
+    }
+  }
+
+  private void lead(int node, ModelContext step) {
+    Contents contents = committed();
+    List<Table.Write> open = open();
+    int landed = step.choose(open.size() + 1);
+    for (Table.Write write : open.subList(0, landed)) {
+      contents = contents.after(write.changes());
+    }
+    ModelReign previous = newest();
+    if (previous != null) {
+      previous.depose(landed);
+    }
+    leftContents = null;
+    leftWrites.clear();
+    begin(node, new ModelReign(Standing.NEWEST, contents), step);
+  }
+
+  private void startFalsely(int node, ModelContext step) {
+    begin(node, new ModelReign(Standing.FALSE_START, Contents.EMPTY), step);
+  }
+
+  private void begin(int node, ModelReign reign, ModelContext step) {
+    reigns.put(node, reign);
+    send(node, new Table.Lead(reignsBegun.merge(node, 1L, Long::sum)), step);
+  }
+
+  private void follow(int node, int hint, ModelContext step) {
+    endReign(node);
+    send(node, new Table.Follow(hint), step);
+  }
+
+  private void endReign(int node) {
+    ModelReign ended = reigns.remove(node);
+    if (ended != null && ended.isNewest()) {
+      leftContents = ended.acknowledged();
+      leftWrites.addAll(ended.unacknowledged());
+    }
+  }
+
+  private int anyHint(int node, ModelContext step) {
+    int hint = step.choose(nodes);
+    return hint == node ? Table.NO_LEADER : hint;
+  }
+
+  private ModelReign newest() {
+    return reigns.values().stream().filter(ModelReign::isNewest).findFirst().orElse(null);
+  }
+
+  private void send(int node, Table.Reply reply, ModelContext step) {
+    step.at(Table.REPLICA.at(node, name)).send(Table.CLIENT.at(node, name), reply);
+  }
+}
