@@ -1,0 +1,63 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.table.Table;
+
+/** A copy of another replica's rows that is under way, in key order. */
+final class Copy {
+  /** Reminds that the chunk which was asked for has not come. */
+  record Overdue() {}
+
+  private final TableSettings settings;
+  private final int source;
+  private final long atLeast;
+
+  /** The rows below this key have been replaced. */
+  private Bytes next = Bytes.EMPTY;
+
+  /**
+   * The least position of any chunk so far. The source may restart, so it need not be the first.
+   */
+  private long position = Long.MAX_VALUE;
+
+  private int attempts;
+
+  Copy(TableSettings settings, int source, long atLeast) {
+    this.settings = settings;
+    this.source = source;
+    this.atLeast = atLeast;
+  }
+
+  boolean isHopeless() {
+    return attempts == settings.chunkAttempts();
+  }
+
+  void ask(Context context) {
+    attempts++;
+    var want = new Copying.Want(context.self().node(), next, atLeast);
+    context.send(context.self(Copying.PEER).on(source), want);
+    context.setTimer(new Overdue(), settings.chunkTimeout());
+  }
+
+  /**
+   * Stores a chunk if it is the next one, and says whether the copy is then complete. It does not
+   * matter who cut the chunk, or for which copy, so long as it is recent enough.
+   */
+  boolean take(Copying.Chunk chunk, StoredTable table, Context context) {
+    if (!chunk.from().equals(next) || chunk.position() < atLeast) {
+      return false;
+    }
+    next = chunk.to();
+    position = Math.min(position, chunk.position());
+    attempts = 0;
+    table.replaceRange(chunk, context.disk());
+    if (!next.equals(Table.END)) {
+      ask(context);
+      return false;
+    }
+    context.cancel(new Overdue());
+    table.skipTo(position, context.disk());
+    return true;
+  }
+}

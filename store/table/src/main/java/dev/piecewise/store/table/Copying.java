@@ -1,0 +1,26 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import java.util.List;
+
+/**
+ * How one replica copies another's rows. The copier asks for one chunk at a time, which is the flow
+ * control. The source keeps nothing for it: each chunk is cut from the live table.
+ */
+public sealed interface Copying {
+  Interface<Copying> PEER = Interface.of("table peer", Copying.class);
+
+  /** Asks for the rows from a key on, of a table that has applied {@code atLeast} commands. */
+  record Want(int copier, Bytes from, long atLeast) implements Copying {}
+
+  /**
+   * All the rows from {@code from} up to but not including {@code to}, of a table at a position.
+   */
+  record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position) implements Copying {
+    public Chunk {
+      rows = List.copyOf(rows);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves the client while this replica believes that it leads.
+ *
+ * <p>Queries wait until the log has shown once that the reign is real. A replica that was deposed
+ * before it heard of its election may be anywhere in the log, with copied rows that are ahead of
+ * the rest, and would answer from a table that never existed.
+ */
+final class Reign {
+  /** The id of the reign's own confirmation. The client's come after it. */
+  private static final long PROOF = 1;
+
+  private final long number;
+  private boolean proven;
+  private long proposed;
+  private long written;
+  private List<Integer> wantedMembers;
+
+  /** No longer than the client's window of unanswered queries, and empty once proven. */
+  private final List<Table.Query> waiting = new ArrayList<>();
+
+  Reign(long number, Context context) {
+    this.number = number;
+    reply(new Table.Lead(number), context);
+    ask(new Log.Confirm(number, PROOF), context);
+  }
+
+  void serve(Table.Request request, StoredTable table, Context context) {
+    if (request.reign() != number) {
+      return;
+    }
+    switch (request) {
+      case Table.Write write -> {
+        Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
+        ask(new Log.Propose(number, new Batch(write.changes())), context);
+      }
+      case Table.Query query when proven -> answer(query, table, context);
+      case Table.Query query -> waiting.add(query);
+      case Table.Confirm confirm -> ask(new Log.Confirm(number, PROOF + confirm.number()), context);
+      case Table.ChangeMembers change -> {
+        wantedMembers = change.members();
+        ask(new Log.ChangeMembers(number, change.members()), context);
+      }
+    }
+  }
+
+  /** The reign's next proposal has committed, and is in the table. */
+  void applied(Context context) {
+    Require.ofSender(written < proposed, "only a reign's own proposals are applied during it");
+    reply(new Table.Written(number, ++written), context);
+  }
+
+  void confirmed(Log.Confirmed confirmed, StoredTable table, Context context) {
+    Require.ofSender(confirmed.reign() == number, "only the current reign is confirmed");
+    proven = true;
+    waiting.forEach(query -> answer(query, table, context));
+    waiting.clear();
+    if (confirmed.id() > PROOF) {
+      reply(new Table.Confirmed(number, confirmed.id() - PROOF), context);
+    }
+  }
+
+  void membersChanged(List<Integer> members, Context context) {
+    // A later request may have crossed this answer.
+    if (members.equals(wantedMembers)) {
+      wantedMembers = null;
+      reply(new Table.MembersChanged(number, members), context);
+    }
+  }
+
+  private void answer(Table.Query query, StoredTable table, Context context) {
+    reply(new Table.Rows(number, query.id(), table.answer(query, context.disk())), context);
+  }
+
+  private static void ask(Log.Request request, Context context) {
+    context.send(context.self(Log.REPLICA), request);
+  }
+
+  private static void reply(Table.Reply reply, Context context) {
+    context.send(context.self(Table.CLIENT), reply);
+  }
+}

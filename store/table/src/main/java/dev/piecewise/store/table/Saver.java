@@ -1,0 +1,82 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Log;
+
+/** Decides when the table is synced, and when the log is told that it may forget. */
+final class Saver {
+  sealed interface Reminder {}
+
+  /** Commands have been unsaved for long enough. */
+  record Due() implements Reminder {}
+
+  record Synced(long position) implements Reminder {}
+
+  /** Nobody has asked for a chunk for a while. */
+  record LoanOver() implements Reminder {}
+
+  private final TableSettings settings;
+
+  /** The position of the latest sync that was asked for; {@code reported <= saved <= syncing}. */
+  private long syncing;
+
+  private long saved;
+  private long reported;
+  private long unsyncedBytes;
+  private boolean lending;
+
+  Saver(TableSettings settings) {
+    this.settings = settings;
+  }
+
+  long saved() {
+    return saved;
+  }
+
+  /** The log has been opened at a durable position, which tells it as much as a report. */
+  void opened(long position, Context context) {
+    syncing = position;
+    saved = position;
+    reported = position;
+    unsyncedBytes = 0;
+    context.cancel(new Due());
+  }
+
+  void applied(long position, Batch batch, Context context) {
+    unsyncedBytes += batch.sizeBytes();
+    if (position - syncing >= settings.saveAfterCommands()
+        || unsyncedBytes >= settings.saveAfterBytes()) {
+      sync(position, context);
+    } else if (position == syncing + 1) {
+      context.setTimer(new Due(), settings.saveAfter(), settings.saveAfter().multipliedBy(2));
+    }
+  }
+
+  /**
+   * Another replica is copying this one, and will then want the commands since its first chunk. If
+   * the log forgot those meanwhile, a long copy would be followed by another, for ever.
+   */
+  void lend(Context context) {
+    lending = true;
+    context.setTimer(new LoanOver(), settings.lendFor());
+  }
+
+  void remind(Reminder reminder, long position, Context context) {
+    switch (reminder) {
+      case Due() -> sync(position, context);
+      case Synced(long synced) -> saved = synced;
+      case LoanOver() -> lending = false;
+    }
+    if (saved - reported > (lending ? settings.lendCommands() : 0)) {
+      reported = saved;
+      context.send(context.self(Log.REPLICA), new Log.Saved(saved));
+    }
+  }
+
+  private void sync(long position, Context context) {
+    syncing = position;
+    unsyncedBytes = 0;
+    context.cancel(new Due());
+    context.disk().sync(new Synced(position));
+  }
+}

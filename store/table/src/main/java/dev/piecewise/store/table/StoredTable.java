@@ -1,0 +1,96 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows on disk, and the position that they stand at.
+ *
+ * <p>Rows may be <em>ahead</em> of the position, never behind: <b>each key has its value as of the
+ * position, unless a later committed command writes that key</b>. Applying the next command keeps
+ * this true, and so does replacing any range with that of a replica which is further on. At the end
+ * of the log the table is therefore exact, and a copy needs no staging area, no frozen source, and
+ * no clearing up after a crash.
+ */
+final class StoredTable {
+  private static final Bytes POSITION_KEY = Table.END.concat(Bytes.of("position"));
+  private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
+
+  /** Values may be a megabyte each, and their sizes are unknown until they are read. */
+  private static final int ROWS_PER_SCAN = 64;
+
+  private long position;
+
+  long position() {
+    return position;
+  }
+
+  void recover(Disk disk) {
+    position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
+  }
+
+  /** The position goes into the same write as the rows, so no crash can part them. */
+  void apply(long next, Batch batch, Disk disk) {
+    Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
+    var changes = new ArrayList<Disk.Change>(batch.changes().size() + 1);
+    changes.addAll(batch.changes());
+    changes.add(new Disk.Put(POSITION_KEY, next));
+    disk.write(changes);
+    position = next;
+  }
+
+  List<Disk.Row> answer(Table.Query query, Disk disk) {
+    return switch (query) {
+      case Table.Scan scan -> disk.scan(scan.from(), scan.to(), scan.limit());
+      case Table.Read read -> {
+        var rows = new ArrayList<Disk.Row>(read.keys().size());
+        for (Bytes key : read.keys()) {
+          Object value = disk.get(key);
+          if (value != null) {
+            rows.add(new Disk.Row(key, value));
+          }
+        }
+        yield rows;
+      }
+    };
+  }
+
+  /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
+  Copying.Chunk chunk(Bytes from, int bytes, Disk disk) {
+    var rows = new ArrayList<Disk.Row>();
+    long room = bytes;
+    Bytes next = from;
+    List<Disk.Row> scanned;
+    do {
+      scanned = disk.scan(next, Table.END, ROWS_PER_SCAN);
+      for (Disk.Row row : scanned) {
+        if (room <= 0) {
+          return new Copying.Chunk(from, row.key(), rows, position);
+        }
+        rows.add(row);
+        room -= Sizes.of(row.key(), row.value());
+      }
+      next = rows.isEmpty() ? next : rows.getLast().key().concat(LEAST_SUFFIX);
+    } while (scanned.size() == ROWS_PER_SCAN);
+    return new Copying.Chunk(from, Table.END, rows, position);
+  }
+
+  void replaceRange(Copying.Chunk chunk, Disk disk) {
+    Require.that(chunk.position() >= position, "rows never fall behind the position");
+    var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 1);
+    changes.add(new Disk.DeleteRange(chunk.from(), chunk.to()));
+    chunk.rows().forEach(row -> changes.add(new Disk.Put(row.key(), row.value())));
+    disk.write(changes);
+  }
+
+  /** Every range has been replaced with one from {@code copied} or later. */
+  void skipTo(long copied, Disk disk) {
+    Require.that(copied >= position, "the position never goes back");
+    disk.put(POSITION_KEY, copied);
+    position = copied;
+  }
+}

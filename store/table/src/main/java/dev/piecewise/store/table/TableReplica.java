@@ -1,0 +1,135 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/**
+ * One replica of a table. It applies the log's commands to its disk, serves its client while the
+ * log says that it leads, and copies another replica when the log has forgotten what it needs.
+ */
+public final class TableReplica implements Machine<Object> {
+  /** The interfaces that it serves, the main one first. */
+  public static final List<Interface<?>> INTERFACES =
+      List.of(Table.REPLICA, Log.CLIENT, Copying.PEER);
+
+  /** The types that it stores or hands to the log, besides its client's values. */
+  public static final List<Class<?>> VALUE_TYPES = List.of(Batch.class);
+
+  /** What an operator may want to know. */
+  public record Status(long applied, long saved, boolean leading, boolean copying) {}
+
+  /** Reminds that the table is durable after a copy, so the log may rely on its position. */
+  record ReadyToOpen() {}
+
+  private final TableSettings settings;
+  private final StoredTable table = new StoredTable();
+  private final Saver saver;
+
+  /** Null unless this replica believes that it leads. */
+  private Reign reign;
+
+  /** Null unless chunks are awaited. The log is silent meanwhile. */
+  private Copy copy;
+
+  public TableReplica(TableSettings settings) {
+    this.settings = settings;
+    this.saver = new Saver(settings);
+  }
+
+  public Status status() {
+    return new Status(table.position(), saver.saved(), reign != null, copy != null);
+  }
+
+  @Override
+  public void start(Context context) {
+    table.recover(context.disk());
+    open(context);
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Table.Request request -> {
+        if (reign != null) {
+          reign.serve(request, table, context);
+        }
+      }
+      case Log.Notice notice -> heed(notice, context);
+      case Copying.Want want -> lend(want, context);
+      case Copying.Chunk chunk -> {
+        if (copy != null && copy.take(chunk, table, context)) {
+          context.mark("table copied");
+          endCopy(context);
+        }
+      }
+      default -> throw new UnexpectedInput("a table does not take " + message);
+    }
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    switch (reminder) {
+      case Saver.Reminder saving -> saver.remind(saving, table.position(), context);
+      case Copy.Overdue() when copy.isHopeless() -> {
+        context.mark("table copy given up");
+        endCopy(context);
+      }
+      case Copy.Overdue() -> copy.ask(context);
+      case ReadyToOpen() -> open(context);
+      default -> Machine.super.remind(reminder, context);
+    }
+  }
+
+  private void heed(Log.Notice notice, Context context) {
+    Require.ofSender(copy == null, "the log is silent from a Fetch to the next Open");
+    switch (notice) {
+      case Log.Apply(long position, Object command) -> apply(position, (Batch) command, context);
+      case Log.Lead(long number) -> reign = new Reign(number, context);
+      case Log.Follow(int leader) -> {
+        reign = null;
+        int hint = leader == Log.NOBODY ? Table.NO_LEADER : leader;
+        context.send(context.self(Table.CLIENT), new Table.Follow(hint));
+      }
+      case Log.Confirmed confirmed -> reign.confirmed(confirmed, table, context);
+      case Log.MembersChanged changed -> reign.membersChanged(changed.members(), context);
+      case Log.Fetch(int source, long atLeast) -> {
+        Require.ofSender(reign == null, "a leader has nothing to fetch");
+        copy = new Copy(settings, source, Math.max(atLeast, table.position()));
+        copy.ask(context);
+      }
+    }
+  }
+
+  private void apply(long position, Batch batch, Context context) {
+    table.apply(position, batch, context.disk());
+    if (reign != null) {
+      reign.applied(context);
+    }
+    saver.applied(position, batch, context);
+  }
+
+  private void lend(Copying.Want want, Context context) {
+    if (table.position() >= want.atLeast()) {
+      saver.lend(context);
+      context.send(
+          context.self(Copying.PEER).on(want.copier()),
+          table.chunk(want.from(), settings.chunkBytes(), context.disk()));
+    }
+  }
+
+  private void endCopy(Context context) {
+    copy = null;
+    context.disk().sync(new ReadyToOpen());
+  }
+
+  private void open(Context context) {
+    saver.opened(table.position(), context);
+    context.send(context.self(Log.REPLICA), new Log.Open(table.position()));
+  }
+}
