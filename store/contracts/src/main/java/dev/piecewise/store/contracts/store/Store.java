@@ -12,6 +12,9 @@ public final class Store {
   public static final Interface<Request> COORDINATOR = Interface.of("coordinator", Request.class);
   public static final Interface<Reply> CLIENT = Interface.of("store client", Reply.class);
 
+  /** Where a coordinator takes newer maps. It ignores older ones. */
+  public static final Interface<ShardMap> MAP_READER = Interface.of("map reader", ShardMap.class);
+
   private Store() {}
 
   /** The client chooses {@code tag}, and may use it again once it has the reply. */

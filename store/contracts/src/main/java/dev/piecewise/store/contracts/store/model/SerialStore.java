@@ -43,7 +43,7 @@ final class SerialStore {
   Optional<Answer> refusal(RunOnce transaction) {
     Outcome outcome = outcomes.get(transaction.id());
     if (outcome != null) {
-      boolean same = outcome.transaction().equals(transaction);
+      boolean same = outcome.transaction().ops().equals(transaction.ops());
       return Optional.of(same ? outcome.answer() : new Answer.IdReused());
     }
     return transaction.untilMillis() <= passedMillis

@@ -9,6 +9,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -105,7 +106,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
       actions.will(
           "perform " + name, context -> open.put(name, new Open(caller, advance(stage, context))));
     }
-    if (stage instanceof Waiting || (stage instanceof Sweeping && !mayWrite(stage))) {
+    if (stage instanceof Waiting
+        || (stage instanceof Sweeping sweep && sweep.ahead().equals(keys))) {
       actions.mishap("refuse " + name, context -> reply(name, new Answer.TryAgain(), context));
     }
     if (stage instanceof Done || mayWrite(stage)) {
@@ -143,8 +145,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
       return new Done(refusal.get());
     }
     Answer answer = store.run(transaction.ops());
-    return answer instanceof Answer.Declined
-        ? new Declining(transaction, answer)
+    return answer instanceof Answer.Declined declined
+        ? new Declining(transaction, new Answer.Declined(declined.index(), Failure.CONDITION))
         : new Done(store.record(transaction, new Answer.Committed(List.of())));
   }
 

@@ -1,0 +1,105 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The commit protocol for one attempt. The attempt is committed exactly when every part has a yes
+ * vote in its shard's log, so a ballot decides nothing: it only finds out, and spreads the news.
+ */
+final class Ballot implements Round {
+  private final Attempt attempt;
+  private final Age age;
+  private final Split split;
+  private final boolean writes;
+  private final Ref<Shard.Reply> self;
+
+  /** For each part, null until it is heard. */
+  private final List<Vote> votes;
+
+  private boolean withdrawn;
+
+  Ballot(Attempt attempt, Age age, Split split, boolean writes, Ref<Shard.Reply> self) {
+    this.attempt = attempt;
+    this.age = age;
+    this.split = split;
+    this.writes = writes;
+    this.self = self;
+    this.votes = new ArrayList<>(Collections.nCopies(split.parts().size(), null));
+  }
+
+  @Override
+  public Attempt attempt() {
+    return attempt;
+  }
+
+  @Override
+  public List<Call> unanswered() {
+    var calls = new ArrayList<Call>(votes.size());
+    for (int part = 0; part < votes.size(); part++) {
+      if (votes.get(part) == null) {
+        int slot = split.slots().get(part);
+        Shard.Request request =
+            withdrawn
+                ? new Shard.Withdraw(attempt, slot, self)
+                : new Shard.Prepare(attempt, age, split.slots(), split.parts().get(part), self);
+        calls.add(new Call(slot, request));
+      }
+    }
+    return calls;
+  }
+
+  @Override
+  public Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context) {
+    if (!(reply instanceof Shard.Voted(_, int slot, Vote vote))) {
+      return Optional.of(reply);
+    }
+    int part = split.slots().indexOf(slot);
+    Require.ofSender(part >= 0, "a vote is on a part of its attempt");
+    Vote earlier = votes.set(part, vote);
+    Require.ofSender(earlier == null || earlier.equals(vote), "a vote never changes");
+    if (vote instanceof Vote.No) {
+      announce(false, routes, context);
+      return Optional.of(reply);
+    }
+    if (votes.contains(null)) {
+      return Optional.empty();
+    }
+    Vote joined = split.join(votes);
+    announce(joined instanceof Vote.Yes, routes, context);
+    return Optional.of(new Shard.Voted(attempt, slot, joined));
+  }
+
+  /** Once, and without waiting: a shard that misses the decision asks the other shards. */
+  private void announce(boolean commit, Routes routes, Context context) {
+    if (votes.size() == 1) {
+      return;
+    }
+    var decide = new Shard.Decide(attempt, commit);
+    for (int part = 0; part < votes.size(); part++) {
+      if (!(votes.get(part) instanceof Vote.No)) {
+        routes.of(split.slots().get(part)).send(decide, context);
+      }
+    }
+  }
+
+  @Override
+  public boolean mayWrite() {
+    return writes && votes.stream().noneMatch(Vote.Declined.class::isInstance);
+  }
+
+  @Override
+  public void withdraw(Context context) {
+    withdrawn = true;
+    context.mark("withdrew an attempt");
+  }
+}

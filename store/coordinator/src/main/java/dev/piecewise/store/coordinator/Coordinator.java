@@ -1,0 +1,105 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.List;
+import java.util.SortedMap;
+
+/** Makes the shards look like one store. A node may run any number, each under its own name. */
+public final class Coordinator implements Machine<Object> {
+  /** All that it serves, with the main one first. */
+  public static final List<Interface<?>> INTERFACES =
+      List.of(Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER);
+
+  private enum Reminder {
+    TICK
+  }
+
+  private final Settings settings;
+  private final Routes routes;
+  private final Attempts attempts = new Attempts();
+  private final Jobs jobs;
+  private boolean ticking;
+
+  public Coordinator(ShardMap map, Settings settings) {
+    this.settings = settings;
+    this.routes = new Routes(map, settings);
+    this.jobs = new Jobs(routes, attempts, settings);
+  }
+
+  /**
+   * For each shard, the node that requests go to, or {@link Shard#NO_LEADER} during a search. It is
+   * only as fresh as the last request to that shard.
+   */
+  public SortedMap<Integer, Integer> leaders() {
+    return routes.leaders();
+  }
+
+  public int openRequests() {
+    return jobs.size();
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Store.Request request -> jobs.admit(request, context);
+      case Shard.Reply reply -> hear(reply, context);
+      case ShardMap map -> adopt(map, context);
+      default -> throw new UnexpectedInput("a coordinator does not take " + message);
+    }
+    tickWhileBusy(context);
+  }
+
+  @Override
+  public void remind(Object tick, Context context) {
+    ticking = false;
+    routes.tick(context);
+    jobs.tick(context);
+    tickWhileBusy(context);
+  }
+
+  private void hear(Shard.Reply reply, Context context) {
+    switch (reply) {
+      case Shard.Voted voted -> jobs.hear(voted.attempt(), reply, context);
+      case Shard.Forgotten forgotten -> jobs.hear(forgotten.attempt(), reply, context);
+      case Shard.Keys keys -> jobs.hear(keys.attempt(), reply, context);
+      case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);
+      case Shard.Sealed(long below) -> attempts.sealed(below);
+      case Shard.Overloaded(int shard) -> routes.pause(shard);
+      case Shard.NotOwner(int shard, long epoch) -> {
+        if (epoch > routes.map().epoch()) {
+          context.mark("map is stale");
+          routes.pause(shard);
+        }
+      }
+      case Shard.Leader hint -> {
+        if (routes.hear(hint, context)) {
+          context.mark("found a leader");
+          jobs.resendTo(hint.shard(), context);
+        }
+      }
+    }
+  }
+
+  private void adopt(ShardMap map, Context context) {
+    if (map.epoch() > routes.map().epoch()) {
+      routes.adopt(map);
+      jobs.recut(context);
+    }
+  }
+
+  private void tickWhileBusy(Context context) {
+    boolean busy = jobs.size() > 0 || routes.needTicks();
+    if (busy && !ticking) {
+      context.setTimer(Reminder.TICK, settings.tick());
+    } else if (ticking && !busy) {
+      context.cancel(Reminder.TICK);
+    }
+    ticking = busy;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.store.Store;
+
+/** An open request. It is either in a round, or parked with nothing of it in flight. */
+final class Job {
+  static final int NO_SLOT = -1;
+
+  final Ref<Store.Reply> client;
+  final long tag;
+  final Errand errand;
+
+  /** The same for every attempt, so that a job which keeps losing conflicts comes to win them. */
+  final Age age;
+
+  /** Null while parked. */
+  Round round;
+
+  /** Since the errand last learned something. */
+  int ticks;
+
+  /** Since the round began or was withdrawn. */
+  int roundTicks;
+
+  int conflicts;
+
+  /** While parked: a slot whose route must be open first, or none if it waits for a tick. */
+  int awaitedSlot = NO_SLOT;
+
+  Job(Store.Request request, Errand errand, Age age) {
+    this.client = request.client();
+    this.tag = request.tag();
+    this.errand = errand;
+    this.age = age;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The open requests, and when each is started, resent, retried or given up. A job begins a new
+ * round only when its last one has ended or cannot write, so it takes effect at most once.
+ */
+final class Jobs {
+  private final Settings settings;
+  private final Routes routes;
+  private final Attempts attempts;
+
+  /** By the number of the round's attempt. */
+  private final Map<Long, Job> running = new LinkedHashMap<>();
+
+  private final List<Job> parked = new ArrayList<>();
+
+  Jobs(Routes routes, Attempts attempts, Settings settings) {
+    this.attempts = attempts;
+    this.routes = routes;
+    this.settings = settings;
+  }
+
+  int size() {
+    return running.size() + parked.size();
+  }
+
+  void admit(Store.Request request, Context context) {
+    if (size() >= settings.maxOpen()) {
+      context.mark("refused: too much work");
+      context.send(request.client(), new Store.Reply(request.tag(), new Answer.TryAgain()));
+      return;
+    }
+    start(new Job(request, Errand.of(request.command(), settings), attempts.age(context)), context);
+  }
+
+  private void start(Job job, Context context) {
+    if (job.ticks >= settings.patienceTicks()) {
+      giveUp(job, false, context);
+      return;
+    }
+    Question question = job.errand.ask(routes.map(), context);
+    Attempt attempt = attempts.next(context);
+    Round round = Round.of(question, attempt, job.age, routes.map(), context.self(Shard.CLIENT));
+    List<Round.Call> calls = round.unanswered();
+    for (Round.Call call : calls) {
+      Route route = routes.of(call.slot());
+      if (route.isDown()) {
+        context.mark("refused: shard is down");
+        giveUp(job, false, context);
+        return;
+      }
+      if (!route.isOpen()) {
+        park(job, call.slot());
+        return;
+      }
+    }
+    job.round = round;
+    job.roundTicks = 0;
+    running.put(attempt.number(), job);
+    send(calls, context);
+  }
+
+  void hear(Attempt attempt, Shard.Reply reply, Context context) {
+    Job job = running.get(attempt.number());
+    if (job != null && job.round.attempt().equals(attempt)) {
+      job.round.hear(reply, routes, context).ifPresent(whole -> conclude(job, whole, context));
+    }
+  }
+
+  private void conclude(Job job, Shard.Reply reply, Context context) {
+    boolean mayHaveWritten = endRound(job).mayWrite();
+    if (reply instanceof Shard.Forgotten && mayHaveWritten) {
+      context.mark("attempt forgotten");
+      giveUp(job, true, context);
+    } else if (reply instanceof Shard.Forgotten) {
+      retry(job, context);
+    } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal)) {
+      switch (refusal) {
+        case CONFLICT -> retry(job, context);
+        case BUSY -> giveUp(job, false, context);
+      }
+    } else {
+      job.ticks = 0;
+      job.errand
+          .learn(reply)
+          .ifPresentOrElse(answer -> answer(job, answer, context), () -> start(job, context));
+    }
+  }
+
+  private void retry(Job job, Context context) {
+    context.mark("retried");
+    if (job.conflicts < settings.eagerRetries()) {
+      job.conflicts++;
+      start(job, context);
+    } else {
+      park(job, Job.NO_SLOT);
+    }
+  }
+
+  void tick(Context context) {
+    parked.forEach(job -> job.ticks++);
+    List.copyOf(running.values()).forEach(job -> tick(job, context));
+    startParked(context);
+  }
+
+  private void tick(Job job, Context context) {
+    job.ticks++;
+    job.roundTicks++;
+    int overdueTicks = job.ticks - settings.patienceTicks();
+    if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
+      giveUp(job, endRound(job).mayWrite(), context);
+    } else if (overdueTicks == 0) {
+      withdraw(job, context);
+    } else if (job.roundTicks >= settings.quietTicks()) {
+      List<Round.Call> calls = job.round.unanswered();
+      calls.forEach(call -> routes.noteSilence(call.slot(), context));
+      int periods = job.roundTicks / settings.resendTicks();
+      if (job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1) {
+        context.mark("resent");
+        send(calls, context);
+      }
+    }
+  }
+
+  /** A shard has a new leader, which has heard nothing of what the last one was asked. */
+  void resendTo(int shard, Context context) {
+    for (Job job : running.values()) {
+      for (Round.Call call : job.round.unanswered()) {
+        Route route = routes.of(call.slot());
+        if (route.shard() == shard) {
+          route.send(call.request(), context);
+        }
+      }
+    }
+    startParked(context);
+  }
+
+  /** Parts cut by an old map may fit no shard now, so each attempt is ended and cut again. */
+  void recut(Context context) {
+    for (Job job : List.copyOf(running.values())) {
+      if (job.round instanceof Ballot) {
+        withdraw(job, context);
+      } else {
+        endRound(job);
+        start(job, context);
+      }
+    }
+  }
+
+  private void withdraw(Job job, Context context) {
+    job.round.withdraw(context);
+    job.roundTicks = 0;
+    send(job.round.unanswered(), context);
+  }
+
+  private void park(Job job, int awaitedSlot) {
+    job.awaitedSlot = awaitedSlot;
+    parked.add(job);
+  }
+
+  private void startParked(Context context) {
+    List<Job> waiting = List.copyOf(parked);
+    parked.clear();
+    for (Job job : waiting) {
+      if (job.ticks >= settings.patienceTicks() || hasWaited(job)) {
+        job.awaitedSlot = Job.NO_SLOT;
+        start(job, context);
+      } else {
+        parked.add(job);
+      }
+    }
+  }
+
+  private boolean hasWaited(Job job) {
+    if (job.awaitedSlot == Job.NO_SLOT) {
+      return true;
+    }
+    Route route = routes.of(job.awaitedSlot);
+    return route.isOpen() || route.isDown();
+  }
+
+  private Round endRound(Job job) {
+    Round round = job.round;
+    running.remove(round.attempt().number());
+    job.round = null;
+    return round;
+  }
+
+  private void send(List<Round.Call> calls, Context context) {
+    for (Round.Call call : calls) {
+      routes.of(call.slot()).send(call.request(), context);
+    }
+  }
+
+  private static void giveUp(Job job, boolean roundMayWrite, Context context) {
+    boolean inDoubt = roundMayWrite || job.errand.hasWritten();
+    context.mark(inDoubt ? "gave up in doubt" : "gave up cleanly");
+    answer(job, inDoubt ? new Answer.InDoubt() : new Answer.TryAgain(), context);
+  }
+
+  private static void answer(Job job, Answer answer, Context context) {
+    context.mark("coordinated");
+    context.send(job.client, new Store.Reply(job.tag, answer));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part.Claim;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A transaction with an id. Every attempt claims the id, so at most one commits. A decline is
+ * answered only after a second attempt has put it on record: until then, a copy of the request
+ * elsewhere may still commit.
+ */
+final class Once implements Errand {
+  private final RunOnce transaction;
+
+  /** What the next claim would put on record. */
+  private Outcome proposed;
+
+  /** Whether the last question only looked the id up, because the deadline had passed. */
+  private boolean late;
+
+  Once(RunOnce transaction) {
+    this.transaction = transaction;
+    this.proposed =
+        new Outcome(
+            Fingerprint.of(transaction.ops()), transaction.untilMillis(), Outcome.COMMITTED);
+  }
+
+  @Override
+  public Question ask(ShardMap map, Context context) {
+    var claim = new Claim(transaction.id(), proposed);
+    late =
+        transaction.untilMillis() != RunOnce.NO_DEADLINE
+            && context.clockMillis() > transaction.untilMillis();
+    if (late) {
+      return new Question.LookUp(claim);
+    }
+    boolean declining = proposed.declinedAt() != Outcome.COMMITTED;
+    return new Question.Commit(Optional.of(claim), declining ? List.of() : transaction.ops());
+  }
+
+  @Override
+  public Optional<Answer> learn(Shard.Reply reply) {
+    return switch (((Shard.Voted) reply).vote()) {
+      case Vote.Yes _ -> Optional.of(late ? new Answer.Expired() : answer(proposed));
+      case Vote.Declined declined -> {
+        proposed = new Outcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
+        yield Optional.empty();
+      }
+      case Vote.Known(Outcome known) ->
+          Optional.of(
+              known.fingerprint().equals(proposed.fingerprint())
+                  ? answer(known)
+                  : new Answer.IdReused());
+      case Vote.Expired _ -> Optional.of(new Answer.Expired());
+      case Vote.Refused _ -> Optional.empty();
+    };
+  }
+
+  private static Answer answer(Outcome outcome) {
+    return outcome.declinedAt() == Outcome.COMMITTED
+        ? new Answer.Committed(List.of())
+        : new Answer.Declined(outcome.declinedAt(), Failure.CONDITION);
+  }
+
+  /** Asks what is on record for an id. */
+  record Status(Bytes id) implements Errand {
+    private static final Outcome ANY =
+        new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED);
+
+    @Override
+    public Question ask(ShardMap map, Context context) {
+      return new Question.LookUp(new Claim(id, ANY));
+    }
+
+    @Override
+    public Optional<Answer> learn(Shard.Reply reply) {
+      return Optional.of(
+          ((Shard.Voted) reply).vote() instanceof Vote.Known(Outcome known)
+              ? answer(known)
+              : new Answer.Unknown());
+    }
+  }
+}

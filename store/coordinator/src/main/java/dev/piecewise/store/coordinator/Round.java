@@ -1,0 +1,76 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+import java.util.Optional;
+
+/** One try at a {@link Question}, under one attempt's name. */
+interface Round {
+  /** A request to whichever shard owns a slot. */
+  record Call(int slot, Shard.Request request) {}
+
+  static Round of(
+      Question question, Attempt attempt, Age age, ShardMap map, Ref<Shard.Reply> self) {
+    return switch (question) {
+      case Question.Commit commit -> {
+        Split split = Split.of(commit, map);
+        boolean writes =
+            commit.claim().isPresent() || commit.ops().stream().anyMatch(Meaning::mayWrite);
+        yield writes || split.parts().size() > 1
+            ? new Ballot(attempt, age, split, writes, self)
+            : read(attempt, split.parts().getFirst(), self);
+      }
+      case Question.LookUp(Part.Claim claim) ->
+          read(attempt, new Part(Optional.of(claim), List.of()), self);
+      case Question.Page(long cursor, int limit) ->
+          new Query(attempt, Cursors.slotOf(cursor), new Shard.Scan(attempt, cursor, limit, self));
+      case Question.Count(int slot) -> new Query(attempt, slot, new Shard.Count(attempt, self));
+    };
+  }
+
+  private static Round read(Attempt attempt, Part part, Ref<Shard.Reply> self) {
+    return new Query(attempt, part.slot(), new Shard.Read(attempt, part, self));
+  }
+
+  Attempt attempt();
+
+  List<Call> unanswered();
+
+  /** Takes a shard's reply, and gives that of the whole round once it is known. */
+  Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context);
+
+  /** Whether the round may have changed something, or still may. If not, it can be dropped. */
+  boolean mayWrite();
+
+  /** From now on, asks the shards that have not voted to refuse. */
+  void withdraw(Context context);
+
+  /** A request to one shard that changes and holds nothing. */
+  record Query(Attempt attempt, int slot, Shard.Request request) implements Round {
+    @Override
+    public List<Call> unanswered() {
+      return List.of(new Call(slot, request));
+    }
+
+    @Override
+    public Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context) {
+      return Optional.of(reply);
+    }
+
+    @Override
+    public boolean mayWrite() {
+      return false;
+    }
+
+    @Override
+    public void withdraw(Context context) {}
+  }
+}

@@ -1,0 +1,133 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+
+/**
+ * The way to one shard's leader. When the leader falls silent or steps down, all the replicas are
+ * asked who leads, and only one that names itself is believed. Following hearsay would bounce every
+ * waiting request between a dead leader and the followers that still believe in it.
+ */
+final class Route {
+  private final Settings settings;
+  private ShardMap.Owner owner;
+  private Ref<Shard.Request> leader;
+
+  /** How many ticks the search for a leader has lasted, from 1; or 0 if there is no search. */
+  private int searchTicks;
+
+  /** Whether {@link #leader} said that it does not lead, and so has dropped what it was sent. */
+  private boolean denied;
+
+  /** While above 0, silence starts no search: the leader has just spoken, and is merely slow. */
+  private int vouchedTicks;
+
+  /** While above 0, nothing new is sent. */
+  private int pausedTicks;
+
+  Route(ShardMap.Owner owner, Settings settings) {
+    this.settings = settings;
+    this.owner = owner;
+    this.leader = Shard.at(owner.nodes().getFirst(), owner.shard());
+  }
+
+  int shard() {
+    return owner.shard();
+  }
+
+  int leaderNode() {
+    return leader.node();
+  }
+
+  void send(Shard.Request request, Context context) {
+    context.send(leader, request);
+  }
+
+  /**
+   * Whether a new attempt may start. One that waited for this shard would meanwhile hold keys in
+   * the others.
+   */
+  boolean isOpen() {
+    return !denied && searchTicks <= 1 && pausedTicks == 0;
+  }
+
+  boolean isSearching() {
+    return searchTicks > 0;
+  }
+
+  boolean isDown() {
+    return searchTicks > settings.downTicks();
+  }
+
+  boolean needsTicks() {
+    return searchTicks > 0 || vouchedTicks > 0 || pausedTicks > 0;
+  }
+
+  void moveTo(ShardMap.Owner newOwner) {
+    owner = newOwner;
+    if (!owner.nodes().contains(leader.node())) {
+      leader = leader.on(owner.nodes().getFirst());
+    }
+  }
+
+  void pause() {
+    pausedTicks = settings.quietTicks();
+  }
+
+  void noteSilence(Context context) {
+    if (vouchedTicks == 0 && searchTicks == 0) {
+      searchTicks = 1;
+      probe(context);
+    }
+  }
+
+  /** Takes a replica's word, and tells whether the waiting requests must be sent again. */
+  boolean hear(Shard.Leader hint, Context context) {
+    boolean fromLeader = hint.node() == leader.node();
+    if (hint.leader() == hint.node()) {
+      boolean resend = denied || !fromLeader;
+      leader = leader.on(hint.node());
+      denied = false;
+      searchTicks = 0;
+      vouchedTicks = resend ? 0 : settings.resendTicks();
+      return resend;
+    }
+    if (fromLeader && !denied) {
+      denied = true;
+      searchTicks = Math.max(searchTicks, 1);
+      probe(context);
+    }
+    boolean newcomer = hint.leader() != Shard.NO_LEADER && !owner.nodes().contains(hint.leader());
+    if (isSearching() && newcomer && owner.nodes().contains(hint.node())) {
+      probe(hint.leader(), context);
+    }
+    return false;
+  }
+
+  void tick(Context context) {
+    vouchedTicks = Math.max(0, vouchedTicks - 1);
+    pausedTicks = Math.max(0, pausedTicks - 1);
+    if (!isSearching()) {
+      return;
+    }
+    searchTicks++;
+    if (searchTicks > settings.downTicks() + settings.resendTicks()) {
+      searchTicks = settings.downTicks() + 1;
+    }
+    // An election usually ends within a few ticks; one that does not is asked about less often.
+    int period = isDown() ? settings.resendTicks() : settings.quietTicks();
+    if (searchTicks <= settings.resendTicks() || searchTicks % period == 0) {
+      probe(context);
+    }
+  }
+
+  private void probe(Context context) {
+    owner.nodes().forEach(node -> probe(node, context));
+  }
+
+  private void probe(int node, Context context) {
+    context.send(leader.on(node), new Shard.Probe(context.self(Shard.CLIENT)));
+  }
+}

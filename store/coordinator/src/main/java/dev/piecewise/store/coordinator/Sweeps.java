@@ -1,0 +1,113 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The commands on the whole keyspace. They visit one shard at a time, so as not to crowd any. */
+final class Sweeps {
+  private Sweeps() {}
+
+  /** Goes on through the shards until it has enough keys, so a small store takes one call. */
+  static final class Scan implements Errand {
+    private final int wanted;
+    private final List<Bytes> keys = new ArrayList<>();
+    private long cursor;
+
+    Scan(Command.Scan scan, int pageKeys) {
+      wanted = Math.clamp(scan.count(), 1, pageKeys);
+      boolean valid = Long.compareUnsigned(scan.cursor(), Cursors.END) < 0;
+      cursor = valid ? scan.cursor() : Cursors.END - 1;
+    }
+
+    @Override
+    public Question ask(ShardMap map, Context context) {
+      return new Question.Page(cursor, wanted - keys.size());
+    }
+
+    @Override
+    public Optional<Answer> learn(Shard.Reply reply) {
+      var page = (Shard.Keys) reply;
+      keys.addAll(page.keys());
+      cursor = page.next();
+      if (cursor == Cursors.END) {
+        return Optional.of(new Answer.Keys(0, List.copyOf(keys)));
+      }
+      return keys.size() < wanted
+          ? Optional.empty()
+          : Optional.of(new Answer.Keys(cursor, List.copyOf(keys)));
+    }
+  }
+
+  /** Adds up the shards' counts, and starts again if the slots are dealt anew meanwhile. */
+  static final class Count implements Errand {
+    private long epoch;
+    private List<ShardMap.Owner> owners = List.of();
+    private int counted;
+    private long keys;
+
+    @Override
+    public Question ask(ShardMap map, Context context) {
+      if (owners.isEmpty() || epoch != map.epoch()) {
+        epoch = map.epoch();
+        owners = map.owners();
+        counted = 0;
+        keys = 0;
+      }
+      return new Question.Count(map.rangesOf(owners.get(counted).shard()).getFirst().first());
+    }
+
+    @Override
+    public Optional<Answer> learn(Shard.Reply reply) {
+      keys += ((Shard.Counted) reply).keys();
+      counted++;
+      return counted < owners.size() ? Optional.empty() : Optional.of(new Answer.Size(keys));
+    }
+  }
+
+  /** Deletes each page of keys in an ordinary transaction, so locks and watches are respected. */
+  static final class Flush implements Errand {
+    private final int pageKeys;
+    private long cursor;
+    private List<Op> deletes = List.of();
+    private boolean started;
+
+    Flush(int pageKeys) {
+      this.pageKeys = pageKeys;
+    }
+
+    @Override
+    public Question ask(ShardMap map, Context context) {
+      return deletes.isEmpty()
+          ? new Question.Page(cursor, pageKeys)
+          : new Question.Commit(Optional.empty(), deletes);
+    }
+
+    @Override
+    public Optional<Answer> learn(Shard.Reply reply) {
+      if (reply instanceof Shard.Keys page) {
+        deletes = page.keys().stream().<Op>map(Op.Delete::new).toList();
+        cursor = page.next();
+      } else {
+        deletes = List.of();
+        started = true;
+      }
+      return deletes.isEmpty() && cursor == Cursors.END
+          ? Optional.of(new Answer.Committed(List.of()))
+          : Optional.empty();
+    }
+
+    @Override
+    public boolean hasWritten() {
+      return started;
+    }
+  }
+}
