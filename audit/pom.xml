@@ -12,4 +12,12 @@
 
   <artifactId>piecewise-audit</artifactId>
   <description>Load and history checking, over the wire only.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
+  </dependencies>
 </project>

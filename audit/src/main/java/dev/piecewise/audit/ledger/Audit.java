@@ -1,0 +1,104 @@
+package dev.piecewise.audit.ledger;
+
+import dev.piecewise.audit.wire.Reply;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Compares what a quiet cluster holds with what its clients were told. */
+final class Audit {
+  private final Sweep sweep;
+  private final Script script;
+  private final Outcomes outcomes;
+  private final Findings findings;
+
+  Audit(Sweep sweep, Script script, Outcomes outcomes, Findings findings) {
+    this.sweep = sweep;
+    this.script = script;
+    this.outcomes = outcomes;
+    this.findings = findings;
+  }
+
+  Verdict run(long[] opening) throws IOException, InterruptedException {
+    long settled = settle();
+    BitSet committed = outcomes.committed();
+    long[] expected = opening.clone();
+    var touched = new BitSet();
+    for (int number = 0; number < outcomes.offered(); number++) {
+      Transfer transfer = script.transfer(number);
+      touched.set(transfer.from());
+      touched.set(transfer.to());
+      if (committed.get(number)) {
+        expected[transfer.from()] -= transfer.amount();
+        expected[transfer.to()] += transfer.amount();
+      }
+    }
+    long money = checkBalances(touched, expected);
+    checkJournal(committed);
+    return new Verdict(
+        outcomes.offered(),
+        committed.cardinality(),
+        settled,
+        touched.cardinality(),
+        money,
+        touched.stream().mapToLong(account -> opening[account]).sum(),
+        findings.count(),
+        findings.examples());
+  }
+
+  /**
+   * Sends again each transfer whose outcome nobody heard. Asking for its status would not do: a
+   * copy might still be on its way. One that was answered is never sent again, since that would
+   * repair the very loss that the audit is looking for.
+   */
+  private long settle() throws IOException, InterruptedException {
+    BitSet unanswered = outcomes.unanswered();
+    sweep.visit(
+        unanswered,
+        script::id,
+        (numbers, courier) -> {
+          for (int number : numbers) {
+            outcomes.record(number, courier.call(script.transfer(number).command()));
+          }
+        });
+    return unanswered.cardinality();
+  }
+
+  private long checkBalances(BitSet accounts, long[] expected)
+      throws IOException, InterruptedException {
+    var money = new LongAdder();
+    sweep.read(
+        accounts,
+        Script::key,
+        (account, found) -> {
+          long due = expected[account];
+          if (!found.equals(new Reply.Bulk(Long.toString(due)))) {
+            findings.add(Script.key(account) + " should hold " + due + " but holds " + found);
+          } else if (due < 0) {
+            findings.add(Script.key(account) + " is overdrawn: " + due);
+          }
+          Ledger.balanceIn(found).ifPresent(money::add);
+        });
+    return money.sum();
+  }
+
+  private void checkJournal(BitSet committed) throws IOException, InterruptedException {
+    sweep.read(
+        Sweep.upTo(outcomes.offered()),
+        number -> Transfer.journalKey(script.id(number)),
+        (number, found) -> {
+          Reply due =
+              committed.get(number)
+                  ? new Reply.Bulk(script.transfer(number).journalEntry())
+                  : new Reply.Nil();
+          if (!found.equals(due)) {
+            findings.add(
+                "transfer %s %s, but its journal entry is %s"
+                    .formatted(
+                        script.id(number),
+                        committed.get(number) ? "committed" : "did not commit",
+                        found));
+          }
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package dev.piecewise.audit.ledger;
+
+import dev.piecewise.audit.ledger.Request.Try;
+import dev.piecewise.audit.wire.Cluster;
+import dev.piecewise.audit.wire.Pipeline;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.audit.wire.Resp;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread's share of the load. Requests arrive as a Poisson process, whatever the service does:
+ * a slow answer never holds back the next request.
+ */
+final class Lane implements Pipeline.Listener<Try> {
+  /** After this much silence a request is sent again, to another node. */
+  static final long SILENCE_NANOS = 100_000_000;
+
+  /** The pause before a request is sent again because it was turned away. */
+  private static final long BACK_OFF_NANOS = 5_000_000;
+
+  /** A request that has waited this long is given up, and counts as infinitely slow. */
+  private static final long PATIENCE_NANOS = 15_000_000_000L;
+
+  /** Arrivals beyond this many open requests are dropped, and count likewise. */
+  private static final int MOST_OPEN = 100_000;
+
+  private static final long NAP_NANOS = 150_000;
+
+  private final Script script;
+  private final Outcomes outcomes;
+  private final Waits waits;
+  private final RandomGenerator random;
+  private final double meanGapNanos;
+  private final Routes routes;
+
+  // Each has one fixed delay, so each stays in the order of its deadlines.
+  private final Queue<Try> awaited = new ArrayDeque<>();
+  private final Queue<Try> turnedAway = new ArrayDeque<>();
+  private int open;
+
+  Lane(
+      Cluster cluster,
+      Script script,
+      Traffic traffic,
+      Outcomes outcomes,
+      Waits waits,
+      RandomGenerator random)
+      throws IOException {
+    this.script = script;
+    this.outcomes = outcomes;
+    this.waits = waits;
+    this.random = random;
+    double perSecond = traffic.transfersPerSecond() * (1 + Traffic.READS_PER_TRANSFER);
+    this.meanGapNanos = 1e9 * traffic.lanes() / perSecond;
+    this.routes = new Routes(cluster.nodes(), traffic.connections(), this);
+  }
+
+  /** Offers load from the start to the end, which may move, and waits for the last answers. */
+  void run(long startNanos, LongSupplier endNanos) throws IOException {
+    try (routes) {
+      long arrivalNanos = startNanos + gapNanos();
+      while (arrivalNanos < endNanos.getAsLong() || open > 0) {
+        long nowNanos = System.nanoTime();
+        while (arrivalNanos <= nowNanos && arrivalNanos < endNanos.getAsLong()) {
+          offer(nextRequest(arrivalNanos), nowNanos);
+          arrivalNanos += gapNanos();
+        }
+        resend(awaited, nowNanos - SILENCE_NANOS, nowNanos);
+        resend(turnedAway, nowNanos - BACK_OFF_NANOS, nowNanos);
+        routes.exchange(nowNanos);
+        // A selector waits in whole milliseconds, which would blur both arrivals and waits.
+        LockSupport.parkNanos(NAP_NANOS - (System.nanoTime() - nowNanos));
+      }
+    }
+  }
+
+  private long gapNanos() {
+    return Math.round(random.nextExponential() * meanGapNanos);
+  }
+
+  private Request nextRequest(long intendedNanos) {
+    if (random.nextDouble(1 + Traffic.READS_PER_TRANSFER) >= 1) {
+      int account = script.drawAccount(random);
+      byte[] command = Resp.encode(List.of("GET", Script.key(account)));
+      return Request.read(command, intendedNanos, script.heat(account));
+    }
+    long number = outcomes.nextNumber();
+    Transfer transfer = script.transfer(number);
+    int heat = script.heat(transfer.from()) | script.heat(transfer.to());
+    return Request.transfer(number, Resp.encode(transfer.command()), intendedNanos, heat);
+  }
+
+  private void offer(Request request, long nowNanos) {
+    if (++open > MOST_OPEN) {
+      giveUp(request);
+    } else {
+      send(request, nowNanos);
+    }
+  }
+
+  private void resend(Queue<Try> tries, long sentBeforeNanos, long nowNanos) {
+    while (!tries.isEmpty() && tries.peek().sentNanos() <= sentBeforeNanos) {
+      Try last = tries.remove();
+      if (!last.isLatest()) {
+        continue;
+      }
+      if (nowNanos - last.request().intendedNanos > PATIENCE_NANOS) {
+        giveUp(last.request());
+      } else {
+        send(last.request(), nowNanos);
+      }
+    }
+  }
+
+  private void send(Request request, long nowNanos) {
+    var attempt = new Try(request, ++request.tries, nowNanos);
+    awaited.add(attempt);
+    if (routes.send(attempt) && attempt.count() > 1) {
+      waits.countResend(request);
+    }
+  }
+
+  @Override
+  public void replied(Try attempt, Reply reply) {
+    if (reply.asksAgain()) {
+      cutOff(attempt);
+      return;
+    }
+    Request request = attempt.request();
+    // Late answers to earlier tries are judged too: all of them must agree.
+    Answer answer =
+        request.isRead() ? outcomes.judgeRead(reply) : outcomes.record(request.number, reply);
+    if (!request.finished) {
+      finish(request, answer);
+    }
+  }
+
+  @Override
+  public void cutOff(Try attempt) {
+    if (attempt.isLatest()) {
+      turnedAway.add(new Try(attempt.request(), attempt.count(), System.nanoTime()));
+    }
+  }
+
+  private void giveUp(Request request) {
+    finish(request, Answer.NONE);
+  }
+
+  private void finish(Request request, Answer answer) {
+    request.finished = true;
+    open--;
+    waits.record(request, answer, System.nanoTime());
+  }
+}

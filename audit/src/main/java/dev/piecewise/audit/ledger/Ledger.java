@@ -1,0 +1,104 @@
+package dev.piecewise.audit.ledger;
+
+import dev.piecewise.audit.wire.Cluster;
+import dev.piecewise.audit.wire.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+
+/**
+ * Accounts in a cluster, and a record of what clients were told about them. Open or adopt the
+ * accounts, offer any number of loads, and audit whenever none is running.
+ */
+public final class Ledger {
+  /** The benchmark's skew. */
+  public static final double ZIPF = 0.99;
+
+  private final Cluster cluster;
+  private final Script script;
+  private final Sweep sweep;
+  private final Findings findings = new Findings();
+  private final Outcomes outcomes;
+  private final SplittableRandom arrivals;
+  private final long[] opening;
+
+  /** The seed fixes the ranking of accounts, their opening balances and the transfers. */
+  public Ledger(Cluster cluster, int accounts, double zipfExponent, long seed) {
+    if (!(zipfExponent >= 0 && zipfExponent <= 2)) {
+      throw new IllegalArgumentException("the Zipf exponent must be from 0 to 2");
+    }
+    this.cluster = cluster;
+    this.script = new Script(cluster, accounts, zipfExponent, seed);
+    this.sweep = new Sweep(cluster);
+    this.outcomes = new Outcomes(script, findings);
+    this.arrivals = new SplittableRandom(~seed);
+    this.opening = new long[accounts];
+  }
+
+  /** Stores every opening balance, in place of whatever the account held. */
+  public void openAccounts() throws IOException, InterruptedException {
+    sweep.visit(
+        Sweep.upTo(script.accounts()),
+        Script::key,
+        (accounts, courier) -> {
+          // TXN and not MSET: an MSET in doubt might land late, on top of the first transfers.
+          String id = "{" + Script.key(accounts.getFirst()) + "}" + script.run();
+          var command = new ArrayList<>(List.of("TXN", id));
+          for (int account : accounts) {
+            opening[account] = script.openingBalance(account);
+            command.addAll(List.of("SET", Script.key(account), Long.toString(opening[account])));
+          }
+          Reply reply = courier.call(command);
+          if (!reply.equals(new Reply.Status("COMMITTED"))) {
+            throw new IOException("opening accounts was answered " + reply);
+          }
+        });
+  }
+
+  /** Takes what an earlier run left in the accounts as their opening balances. */
+  public void adoptAccounts() throws IOException, InterruptedException {
+    sweep.read(
+        Sweep.upTo(script.accounts()),
+        Script::key,
+        (account, found) -> opening[account] = balanceIn(found).orElse(-1));
+    for (int account = 0; account < opening.length; account++) {
+      if (opening[account] < 0) {
+        throw new IOException(Script.key(account) + " holds no balance from an earlier run");
+      }
+    }
+  }
+
+  public Load offer(Traffic traffic) throws IOException {
+    return new Load(cluster, script, traffic, outcomes, arrivals);
+  }
+
+  /** The transfers that clients have heard to be committed so far. */
+  public long acknowledged() {
+    return outcomes.committed().cardinality();
+  }
+
+  /** The key of the account that is drawn most often. */
+  public String hottestKey() {
+    return Script.key(script.hottest());
+  }
+
+  /**
+   * Checks that every touched balance is its opening value plus its committed transfers, that none
+   * is below 0, and that exactly the committed transfers have journal entries.
+   */
+  public Verdict audit() throws IOException, InterruptedException {
+    return new Audit(sweep, script, outcomes, findings).run(opening);
+  }
+
+  static OptionalLong balanceIn(Reply reply) {
+    try {
+      return reply instanceof Reply.Bulk(String text)
+          ? OptionalLong.of(Long.parseLong(text))
+          : OptionalLong.empty();
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+  }
+}

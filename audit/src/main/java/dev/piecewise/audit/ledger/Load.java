@@ -1,0 +1,65 @@
+package dev.piecewise.audit.ledger;
+
+import dev.piecewise.audit.wire.Cluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/** Traffic that is being offered, on threads of its own. */
+public final class Load implements AutoCloseable {
+  /** Time for the lanes to connect before the first request is due. */
+  private static final long LEAD_NANOS = 500_000_000;
+
+  private final long measuredFromNanos;
+  private final List<Future<Waits>> lanes = new ArrayList<>();
+  private volatile long endNanos;
+
+  Load(Cluster cluster, Script script, Traffic traffic, Outcomes outcomes, SplittableRandom random)
+      throws IOException {
+    long startNanos = System.nanoTime() + LEAD_NANOS;
+    measuredFromNanos = startNanos + traffic.warmUp().toNanos();
+    endNanos = measuredFromNanos + traffic.measured().toNanos();
+    for (int index = 0; index < traffic.lanes(); index++) {
+      var waits = new Waits(measuredFromNanos);
+      var lane = new Lane(cluster, script, traffic, outcomes, waits, random.split());
+      var task =
+          new FutureTask<>(
+              () -> {
+                lane.run(startNanos, () -> endNanos);
+                return waits;
+              });
+      Thread.ofPlatform().daemon().name("lane-" + index).start(task);
+      lanes.add(task);
+    }
+  }
+
+  /** Returns when the measured part begins. */
+  public void awaitWarmUp() throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(measuredFromNanos - System.nanoTime()));
+  }
+
+  /** Returns when the time is over, and each request has been answered or given up. */
+  public Figures await() throws IOException, InterruptedException {
+    var total = new Waits(measuredFromNanos);
+    for (Future<Waits> lane : lanes) {
+      total.add(Sweep.resultOf(lane));
+    }
+    return total.figures(endNanos);
+  }
+
+  /** Offers nothing more, and waits for the answers. */
+  public Figures stop() throws IOException, InterruptedException {
+    close();
+    return await();
+  }
+
+  /** Offers nothing more. */
+  @Override
+  public void close() {
+    endNanos = Math.min(endNanos, System.nanoTime());
+  }
+}

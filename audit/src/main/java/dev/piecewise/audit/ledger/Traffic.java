@@ -1,0 +1,30 @@
+package dev.piecewise.audit.ledger;
+
+import java.time.Duration;
+
+/**
+ * How much load to offer, and for how long.
+ *
+ * @param transfersPerSecond offered, not committed; reads come on top, at a quarter of this
+ * @param warmUp offered and audited like the rest, but left out of the figures
+ * @param lanes threads that offer the load
+ * @param connections from each lane to each node: this many for transfers, and as many for reads
+ */
+public record Traffic(
+    double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {
+  static final double READS_PER_TRANSFER = 0.25;
+
+  public Traffic {
+    if (!(transfersPerSecond > 0) || !measured.isPositive() || lanes < 1 || connections < 1) {
+      throw new IllegalArgumentException("rate, time, lanes and connections must be above zero");
+    }
+    if (warmUp.isNegative()) {
+      throw new IllegalArgumentException("the warm-up cannot be negative");
+    }
+  }
+
+  /** A small load with no warm-up, as a background for faults. */
+  public static Traffic light(double transfersPerSecond, Duration time) {
+    return new Traffic(transfersPerSecond, Duration.ZERO, time, 1, 4);
+  }
+}
