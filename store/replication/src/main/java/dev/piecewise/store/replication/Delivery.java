@@ -1,0 +1,138 @@
+package dev.piecewise.store.replication;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Entry.Command;
+import java.util.List;
+
+/** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
+final class Delivery {
+  private final ReplicationSettings settings;
+  private final StoredLog log;
+
+  /** False at the start and during a fetch, when the client must be told nothing. */
+  private boolean open;
+
+  /** After a fetch, or with a log on an older disk, this may be ahead of the log. */
+  private long applied;
+
+  private long saved;
+  private int hint = NOBODY;
+  private long reigns;
+  private boolean reigning;
+
+  Delivery(ReplicationSettings settings, StoredLog log) {
+    this.settings = settings;
+    this.log = log;
+  }
+
+  void onOpen(long position) {
+    Require.ofSender(!open, "Open answers a start or a Fetch, once");
+    open = true;
+    applied = position;
+    saved = position;
+  }
+
+  void onSaved(long position) {
+    Require.ofSender(position <= applied, "a client saves only what it has applied");
+    saved = Math.max(saved, position);
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  boolean isReigning() {
+    return reigning;
+  }
+
+  boolean isIn(long reign) {
+    return reigning && reign == reigns;
+  }
+
+  boolean hasSaved(long position) {
+    return open && saved >= position;
+  }
+
+  /** Whether the client and the log together hold every command, with no gap between them. */
+  boolean isWhole() {
+    return open && applied >= log.base().position();
+  }
+
+  /** Whether the client's disk is older than the log's base, and it has yet to be told. */
+  boolean hasGap() {
+    return open && !isWhole();
+  }
+
+  /** Ends any reign. */
+  void follow(int leader, Context context) {
+    if (open && (reigning || leader != hint)) {
+      reigning = false;
+      hint = leader;
+      tell(new Log.Follow(leader), context);
+    }
+  }
+
+  /** Begins a reign, once the client has applied all that earlier leaders left. */
+  void lead(Context context) {
+    if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
+      reigning = true;
+      tell(new Log.Lead(++reigns), context);
+    }
+  }
+
+  /** A replica that is catching up does it in bursts, since it shares its thread with others. */
+  void applyCommitted(Context context) {
+    if (!isWhole()) {
+      return;
+    }
+    long committed = log.positionAt(log.commitIndex());
+    long end = reigning ? committed : Math.min(committed, applied + settings.batching().entries());
+    while (applied < end) {
+      var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
+      tell(new Log.Apply(applied, command.value()), context);
+    }
+    if (applied < committed) {
+      context.soon(Reminder.Plain.APPLY_MORE);
+    }
+  }
+
+  void fetch(int from, long atLeast, Context context) {
+    if (open) {
+      Require.that(atLeast > applied && !reigning, "only a follower that lags is sent to fetch");
+      tell(new Log.Fetch(from, atLeast), context);
+      open = false;
+      context.mark("fetch");
+    }
+  }
+
+  void confirmed(long id, Context context) {
+    tell(new Log.Confirmed(reigns, id), context);
+  }
+
+  void membersChanged(List<Integer> members, Context context) {
+    tell(new Log.MembersChanged(reigns, members), context);
+  }
+
+  /** Whether the client has saved enough for {@link #forgetSaved} to be worth a try. */
+  boolean hasSavedMore() {
+    return saved - log.base().position() >= settings.retention().step();
+  }
+
+  /** Forgets what the client has saved, but nothing beyond an index that others may need. */
+  void forgetSaved(long limit, Context context) {
+    long index = Math.clamp(limit, log.base().index(), log.commitIndex());
+    long position = Math.min(saved, log.positionAt(index));
+    if (position - log.base().position() >= settings.retention().step()) {
+      log.forgetUpTo(position, context.disk());
+      context.mark("log truncated");
+    }
+  }
+
+  private static void tell(Log.Notice notice, Context context) {
+    context.send(context.self(Log.CLIENT), notice);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Context;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Finds a leader when there is none. A replica first polls the others, so that one that cannot win
+ * disturbs nobody, and stands only once a quorum supports it.
+ *
+ * <p>When a leader's node dies, all its followers suspect it at the same moment. Random delays
+ * would waste that speed, so ties are broken by the order of the members instead.
+ */
+final class Election {
+  private enum Phase {
+    WAITING,
+    POLLING,
+    STANDING
+  }
+
+  private final ReplicationSettings.Timing timing;
+  private final Standing self;
+  private final StoredLog log;
+
+  /** Who is in favour in this phase, this replica included. */
+  private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
+
+  private Phase phase = Phase.WAITING;
+
+  /** Doubles with each term that fails, so that slow disks get the time to finish one. */
+  private long retryMillis;
+
+  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log) {
+    this.timing = timing;
+    this.self = self;
+    this.log = log;
+    retryMillis = timing.retry().toMillis();
+  }
+
+  /** After a start, the preferred leader tries first. */
+  void start(Context context) {
+    if (rank(self.node()) == 0) {
+      poll(context);
+    } else {
+      await(context);
+    }
+  }
+
+  /** There is a leader, and the caller takes over the timer. */
+  void end() {
+    enter(Phase.WAITING);
+    retryMillis = timing.retry().toMillis();
+  }
+
+  /** Gives others a chance, and polls if nothing comes of it. */
+  void await(Context context) {
+    enter(Phase.WAITING);
+    armTimer(context);
+  }
+
+  void poll(Context context) {
+    await(context);
+    if (mayStand()) {
+      enter(Phase.POLLING);
+      tellOthers(ownPoll(), context);
+      onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
+    }
+  }
+
+  /** Only a replica that knows of no leader is asked this. */
+  void onPoll(Raft.Poll poll, Context context) {
+    if (poll.term() <= self.term()) {
+      self.send(poll.candidate(), new Raft.Outdated(self.term()), context);
+      return;
+    }
+    if (phase == Phase.STANDING) {
+      return;
+    }
+    int comparison = poll.last().compareTo(last());
+    boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
+    if (comparison > 0 || (comparison == 0 && yields)) {
+      enter(Phase.WAITING);
+      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
+    } else if (phase == Phase.POLLING) {
+      // The other may have ignored our poll, because it still had a leader then.
+      self.send(poll.candidate(), ownPoll(), context);
+    } else if (mayStand()) {
+      poll(context);
+    }
+  }
+
+  void onSupport(Raft.Support support, Context context) {
+    if (phase == Phase.POLLING && support.term() == self.term() + 1 && count(support.from())) {
+      stand(context);
+    }
+  }
+
+  void stand(Context context) {
+    self.enter(self.term() + 1, context);
+    enter(Phase.STANDING);
+    backOff(context);
+    context.disk().sync(new Reminder.CandidacySynced(self.term()));
+  }
+
+  /** Returns whether this replica has won, as it does if it is the only member. */
+  boolean onCandidacySynced(long term, Context context) {
+    if (phase != Phase.STANDING || term != self.term()) {
+      return false;
+    }
+    tellOthers(new Raft.VoteRequest(term, self.node(), self.incarnation(), last()), context);
+    return count(self.witness());
+  }
+
+  /** The request has just brought this replica into its term, so the vote is still free. */
+  void onVoteRequest(Raft.VoteRequest request, Context context) {
+    if (request.last().compareTo(last()) >= 0) {
+      backOff(context);
+      var vote = new Raft.Vote(request.term(), request.incarnation(), self.witness());
+      context.disk().sync(new Reminder.VoteSynced(request.candidate(), vote));
+    }
+  }
+
+  /** Returns whether this replica has won. */
+  boolean onVote(Raft.Vote vote) {
+    return phase == Phase.STANDING
+        && vote.term() == self.term()
+        && vote.candidateIncarnation() == self.incarnation()
+        && count(vote.from());
+  }
+
+  Collection<Witness> voters() {
+    return List.copyOf(inFavour.values());
+  }
+
+  private boolean count(Witness witness) {
+    inFavour.put(witness.node(), witness);
+    return log.members()
+        .isQuorum(
+            inFavour::containsKey,
+            node -> inFavour.containsKey(node) && inFavour.get(node).trusted());
+  }
+
+  /** Until its removal commits, a replica may have the only log that can win (§4.2.2). */
+  private boolean mayStand() {
+    return log.members().includes(self.node()) || log.lastMark().index() > log.commitIndex();
+  }
+
+  private int rank(int node) {
+    int rank = log.members().everyone().indexOf(node);
+    return rank < 0 ? Integer.MAX_VALUE : rank;
+  }
+
+  private Raft.Poll ownPoll() {
+    return new Raft.Poll(self.term() + 1, self.node(), last());
+  }
+
+  private Point last() {
+    return log.pointAt(log.lastIndex());
+  }
+
+  private void tellOthers(Raft.Message message, Context context) {
+    for (int node : log.members().everyone()) {
+      if (node != self.node()) {
+        self.send(node, message, context);
+      }
+    }
+  }
+
+  private void enter(Phase next) {
+    phase = next;
+    inFavour.clear();
+  }
+
+  private void backOff(Context context) {
+    retryMillis = Math.min(2 * retryMillis, timing.patience().toMillis());
+    armTimer(context);
+  }
+
+  private void armTimer(Context context) {
+    var earliest = Duration.ofMillis(retryMillis);
+    context.setTimer(Reminder.Plain.TIMEOUT, earliest, earliest.multipliedBy(2));
+  }
+}

@@ -1,0 +1,107 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.replication.Entry.Mark;
+import java.util.List;
+
+/** Copies the log of one leader, in one term. */
+final class Follower {
+  private final Standing self;
+  private final StoredLog log;
+  private final Delivery client;
+  private final int leader;
+
+  /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
+  private long verified;
+
+  private long round;
+  private long forgettable;
+
+  Follower(Standing self, StoredLog log, Delivery client, int leader) {
+    this.self = self;
+    this.log = log;
+    this.client = client;
+    this.leader = leader;
+  }
+
+  int leader() {
+    return leader;
+  }
+
+  long forgettable() {
+    return forgettable;
+  }
+
+  void onAppend(Raft.Append append, Context context) {
+    if (!log.holds(append.previous())) {
+      reject(append.previous(), context);
+      return;
+    }
+    store(append.previous(), append.entries(), context);
+    verify(append.previous().index() + append.entries().size(), context);
+    log.commitUpTo(Math.min(append.commit(), verified));
+    forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
+    if (append.cleared().filter(cleared -> cleared == self.incarnation()).isPresent()
+        && client.isWhole()) {
+      self.becomeTrusted(context);
+    }
+    // New entries are acknowledged once they are synced, but a read need not wait for the disk.
+    boolean urgent = append.entries().isEmpty() || append.round() > round;
+    round = Math.max(round, append.round());
+    if (urgent || verified <= log.durableIndex()) {
+      acknowledge(context);
+    }
+  }
+
+  /**
+   * The old log is given up only once the client durably holds what replaces it: it may be one of
+   * the two copies of a committed entry.
+   */
+  void onInstall(Mark base, Context context) {
+    if (!log.holds(base.point()) && client.hasSaved(base.position())) {
+      log.restartFrom(base, context.disk());
+      context.mark("snapshot installed");
+    }
+    if (log.holds(base.point())) {
+      verify(base.index(), context);
+      log.commitUpTo(base.index());
+    } else {
+      client.fetch(leader, base.position(), context);
+    }
+    acknowledge(context);
+  }
+
+  void acknowledge(Context context) {
+    long matched = Math.min(verified, log.durableIndex());
+    self.send(leader, new Raft.Appended(self.term(), self.witness(), matched, round), context);
+  }
+
+  /** Skips the entries that are here already, so that a late message never shortens the log. */
+  private void store(Point previous, List<Entry> entries, Context context) {
+    Point point = previous;
+    for (int i = 0; i < entries.size(); i++) {
+      long before = point.index();
+      point = entries.get(i) instanceof Mark mark ? mark.point() : point.next();
+      if (!log.holds(point)) {
+        Require.that(before >= verified, "a leader never changes its own log");
+        if (before < log.lastIndex()) {
+          context.mark("entries overwritten");
+        }
+        log.appendAfter(before, entries.subList(i, entries.size()), context.disk());
+        return;
+      }
+    }
+  }
+
+  private void verify(long index, Context context) {
+    verified = Math.max(verified, index);
+    log.sync(context.disk());
+  }
+
+  private void reject(Point missing, Context context) {
+    long hint = log.lastCandidateMatch(new Point(missing.index() - 1, missing.term()));
+    var reply = new Raft.Rejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
+    self.send(leader, reply, context);
+  }
+}

@@ -1,0 +1,213 @@
+package dev.piecewise.store.replication;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.replication.Entry.Command;
+import dev.piecewise.store.replication.Entry.Mark;
+import java.util.Collection;
+import java.util.List;
+
+/** Leads for one term: appends, commits, confirms its reign, and clears suspects. */
+final class Leader {
+  private final ReplicationSettings.Timing timing;
+  private final Standing self;
+  private final StoredLog log;
+  private final Delivery client;
+  private final Peers peers;
+  private final Succession succession;
+
+  /** The mark that opens this term. Earlier entries commit only together with it (§3.6.2). */
+  private final long openingIndex;
+
+  /**
+   * The client's latest request to confirm the reign. Every message carries it and every answer
+   * echoes it, so one exchange serves all the reads that were waiting (§6.4).
+   */
+  private long round;
+
+  private long roundConfirmed;
+
+  Leader(ReplicationSettings settings, Standing self, StoredLog log, Delivery client) {
+    this.timing = settings.timing();
+    this.self = self;
+    this.log = log;
+    this.client = client;
+    peers = new Peers(settings, self, log);
+    succession = new Succession(timing.handBackBeats(), self, log, peers);
+    openingIndex = log.lastIndex() + 1;
+  }
+
+  /** The voters started before the opening mark is written, so it will clear those in doubt. */
+  void begin(Collection<Witness> voters, Context context) {
+    peers.track(List.of(), context);
+    voters.stream()
+        .filter(voter -> peers.at(voter.node()) != null)
+        .forEach(voter -> peers.at(voter.node()).meet(voter));
+    appendMark(log.members(), context);
+    context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
+  }
+
+  void end(Context context) {
+    context.cancel(Reminder.Plain.HEARTBEAT);
+    context.cancel(Reminder.Plain.FLUSH);
+    peers.all().forEach(peer -> peer.unwatch(context));
+  }
+
+  /** Whether this leader knows all that was committed before it. */
+  boolean isEstablished() {
+    return log.commitIndex() >= openingIndex;
+  }
+
+  boolean hasReachableQuorum() {
+    return peers.hasReachableQuorum();
+  }
+
+  long forgettable() {
+    return peers.forgettable();
+  }
+
+  int heir() {
+    return succession.heir();
+  }
+
+  /** The peers that should hold everything that this log has forgotten. */
+  List<Integer> sources() {
+    return peers.all().stream()
+        .filter(peer -> peer.matched() >= log.base().index())
+        .map(Peer::node)
+        .toList();
+  }
+
+  void propose(Object value, Context context) {
+    var command = new Command(value);
+    log.appendAfter(log.lastIndex(), List.of(command), context.disk());
+    peers.weigh(command);
+    context.soon(Reminder.Plain.FLUSH);
+  }
+
+  void confirm(long id, Context context) {
+    Require.ofSender(id > round, "within a reign, the ids to confirm rise");
+    round = id;
+    context.soon(Reminder.Plain.FLUSH);
+  }
+
+  /** The mark makes even a request for the present members wait for a commit. */
+  void changeMembers(List<Integer> members, Context context) {
+    Require.ofSender(
+        !members.isEmpty() && members.stream().distinct().count() == members.size(),
+        "members are one or more different nodes");
+    succession.want(members);
+    peers.track(members, context);
+    appendMark(log.members(), context);
+  }
+
+  /** The leader's own sync runs alongside those of its followers (§10.2.1). */
+  void flush(Context context) {
+    log.sync(context.disk());
+    Peer.News news = news();
+    peers.all().forEach(peer -> peer.pump(news, context));
+  }
+
+  void onReply(Raft.Reply reply, Context context) {
+    Peer peer = peers.at(reply.from().node());
+    if (peer == null) {
+      return;
+    }
+    boolean newSuspect = peer.meet(reply.from());
+    peer.onReply(reply, news(), context);
+    if (newSuspect) {
+      appendMark(log.members(), context);
+    }
+    peer.pump(news(), context);
+    advance(context);
+  }
+
+  /** Whoever polls has restarted or lost sight of this leader, and need not wait for a beat. */
+  void onPoll(int node, Context context) {
+    if (peers.at(node) != null) {
+      peers.at(node).ping(news(), context);
+    }
+  }
+
+  void onSuspected(int node) {
+    peers.at(node).onSuspected();
+  }
+
+  /** Returns the node to hand the lead back to, or {@code NOBODY}. */
+  int beat(Context context) {
+    int preferred = succession.preferredIfReady();
+    if (preferred == NOBODY) {
+      Peer.News news = news();
+      peers.all().forEach(peer -> peer.beat(news, context));
+      context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
+    }
+    return preferred;
+  }
+
+  /** Draws every conclusion that the answers so far allow. */
+  void advance(Context context) {
+    do {
+      long held = peers.reachedByQuorum(log.durableIndex(), Peer::matched);
+      if (held >= openingIndex) {
+        log.commitUpTo(held);
+      }
+    } while (clearSuspects(context));
+    confirmReign(context);
+    moveMembers(context);
+  }
+
+  /** Returns whether any was cleared, so that more may now commit. */
+  private boolean clearSuspects(Context context) {
+    boolean any = false;
+    if (!self.isTrusted()
+        && isEstablished()
+        && log.durableIndex() >= openingIndex
+        && client.isWhole()) {
+      self.becomeTrusted(context);
+      any = true;
+    }
+    for (Peer peer : peers.all()) {
+      if (peer.tryToClear()) {
+        peer.ping(news(), context);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private void confirmReign(Context context) {
+    if (roundConfirmed < round) {
+      long answered = peers.reachedByQuorum(round, Peer::roundAnswered);
+      if (answered > roundConfirmed) {
+        roundConfirmed = answered;
+        client.confirmed(answered, context);
+      }
+    }
+  }
+
+  private void moveMembers(Context context) {
+    if (succession.isAchieved()) {
+      client.membersChanged(succession.wanted(), context);
+      succession.want(List.of());
+      context.mark("members changed");
+    }
+    Membership next = succession.nextStep();
+    if (next != null) {
+      appendMark(next, context);
+      peers.track(succession.wanted(), context);
+    }
+  }
+
+  private void appendMark(Membership members, Context context) {
+    long last = log.lastIndex();
+    var mark = new Mark(last + 1, self.term(), log.positionAt(last), members);
+    log.appendAfter(last, List.of(mark), context.disk());
+    flush(context);
+  }
+
+  private Peer.News news() {
+    return new Peer.News(peers.forgettable(), round);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.piecewise.store.replication;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Who votes, and what makes a quorum of them: a majority that is trusted, or everyone. With at most
+ * one damaged disk, any two quorums share a replica that remembers.
+ *
+ * @param voters the first is the preferred leader
+ * @param outgoing the previous voters while a change is under way, when a quorum of each list is
+ *     needed (joint consensus, §4.3); otherwise empty
+ */
+public record Membership(List<Integer> voters, List<Integer> outgoing) {
+  /** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
+  static final Membership UNKNOWN = of(List.of());
+
+  public Membership {
+    voters = List.copyOf(voters);
+    outgoing = List.copyOf(outgoing);
+  }
+
+  static Membership of(List<Integer> voters) {
+    return new Membership(voters, List.of());
+  }
+
+  public boolean isChanging() {
+    return !outgoing.isEmpty();
+  }
+
+  public boolean includes(int node) {
+    return voters.contains(node) || outgoing.contains(node);
+  }
+
+  /** Every member once, in order of preference as leader. */
+  public List<Integer> everyone() {
+    var everyone = new ArrayList<>(voters);
+    outgoing.stream().filter(node -> !voters.contains(node)).forEach(everyone::add);
+    return List.copyOf(everyone);
+  }
+
+  boolean isQuorum(IntPredicate agrees, IntPredicate trusted) {
+    return reachedByQuorum(node -> agrees.test(node) ? 1 : 0, trusted) > 0;
+  }
+
+  /** The highest number that a quorum has reached, or 0. */
+  long reachedByQuorum(IntToLongFunction reached, IntPredicate trusted) {
+    long byVoters = reachedAmong(voters, reached, trusted);
+    return isChanging() ? Math.min(byVoters, reachedAmong(outgoing, reached, trusted)) : byVoters;
+  }
+
+  private static long reachedAmong(
+      List<Integer> nodes, IntToLongFunction reached, IntPredicate trusted) {
+    if (nodes.isEmpty()) {
+      return 0;
+    }
+    long byEveryone = Long.MAX_VALUE;
+    long[] byTrusted = new long[nodes.size()];
+    for (int i = 0; i < byTrusted.length; i++) {
+      long value = reached.applyAsLong(nodes.get(i));
+      byEveryone = Math.min(byEveryone, value);
+      byTrusted[i] = trusted.test(nodes.get(i)) ? value : 0;
+    }
+    Arrays.sort(byTrusted);
+    int majority = byTrusted.length / 2 + 1;
+    return Math.max(byEveryone, byTrusted[byTrusted.length - majority]);
+  }
+
+  @Override
+  public String toString() {
+    return isChanging() ? outgoing + "->" + voters : voters.toString();
+  }
+}

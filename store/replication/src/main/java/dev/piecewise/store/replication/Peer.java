@@ -1,0 +1,169 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Context;
+import java.util.List;
+import java.util.Optional;
+
+/** A leader's view of another replica: which start of it answers, and whether its word counts. */
+final class Peer {
+  /** What every message from the leader carries. */
+  record News(long forgettable, long round) {}
+
+  private final ReplicationSettings settings;
+  private final Standing self;
+  private final StoredLog log;
+  private final int node;
+  private final Pipeline pipeline;
+
+  /**
+   * Who answered last, or null. Incarnations have no order, so a late answer can bring back a dead
+   * one. That is safe, since what it says was true, and the next answer undoes it.
+   */
+  private Witness witness;
+
+  /** For a suspect, an entry that was written after it started; otherwise 0. */
+  private long clearingIndex;
+
+  private long roundSent;
+  private long roundAnswered;
+  private int silentBeats;
+
+  Peer(ReplicationSettings settings, Standing self, StoredLog log, int node) {
+    this.settings = settings;
+    this.self = self;
+    this.log = log;
+    this.node = node;
+    pipeline = new Pipeline(settings.batching(), log);
+  }
+
+  int node() {
+    return node;
+  }
+
+  long matched() {
+    return pipeline.matched();
+  }
+
+  long roundAnswered() {
+    return roundAnswered;
+  }
+
+  boolean isTrusted() {
+    return witness != null && (witness.trusted() || clearingIndex == 0);
+  }
+
+  boolean isReachable() {
+    return silentBeats < settings.timing().silentBeats();
+  }
+
+  /** Whether it says itself that it is trusted, and is within a window of an index. */
+  boolean keepsUpWith(long index) {
+    return witness != null && witness.trusted() && isReachable() && pipeline.hasSent(index);
+  }
+
+  /** Returns whether it is a new suspect, for which the caller must append the next entry now. */
+  boolean meet(Witness from) {
+    if (witness != null && witness.incarnation() == from.incarnation()) {
+      if (from.trusted()) {
+        witness = from;
+        clearingIndex = 0;
+      }
+      return false;
+    }
+    witness = from;
+    pipeline.onRestart();
+    roundAnswered = 0;
+    clearingIndex = from.trusted() ? 0 : log.lastIndex() + 1;
+    return !from.trusted();
+  }
+
+  /** Clears a suspect that holds its entry, once that has committed. Returns whether it did. */
+  boolean tryToClear() {
+    if (clearingIndex == 0 || Math.min(matched(), log.commitIndex()) < clearingIndex) {
+      return false;
+    }
+    clearingIndex = 0;
+    return true;
+  }
+
+  void onReply(Raft.Reply reply, News news, Context context) {
+    if (!isReachable()) {
+      watch(context);
+    }
+    silentBeats = 0;
+    switch (reply) {
+      case Raft.Appended appended -> {
+        pipeline.onAppended(appended.matched());
+        roundAnswered = Math.max(roundAnswered, appended.round());
+      }
+      case Raft.Rejected rejected -> {
+        if (pipeline.onRejected(rejected)) {
+          ping(news, context);
+        }
+      }
+    }
+  }
+
+  void watch(Context context) {
+    context.onSuspicion(node, new Reminder.FollowerSuspected(node));
+  }
+
+  void unwatch(Context context) {
+    context.cancel(new Reminder.FollowerSuspected(node));
+  }
+
+  void onSuspected() {
+    silentBeats = settings.timing().silentBeats();
+  }
+
+  void beat(News news, Context context) {
+    if (isReachable()) {
+      silentBeats++;
+    }
+    ping(news, context);
+  }
+
+  /** Sends the entries that fit in the window, and any new round. */
+  void pump(News news, Context context) {
+    if (pipeline.isProbing()) {
+      return;
+    }
+    if (pipeline.needsSnapshot()) {
+      ping(news, context);
+      return;
+    }
+    while (pipeline.hasBatch()) {
+      append(pipeline.previous(), pipeline.takeBatch(context.disk()), news, context);
+    }
+    if (roundSent < news.round() && isReachable()) {
+      ping(news, context);
+    }
+  }
+
+  /** Sends a message without entries, which is always answered. */
+  void ping(News news, Context context) {
+    if (pipeline.needsSnapshot()) {
+      pipeline.startProbing();
+      self.send(node, new Raft.Install(self.term(), self.node(), log.base()), context);
+    } else {
+      append(pipeline.previous(), List.of(), news, context);
+    }
+  }
+
+  private void append(Point previous, List<Entry> entries, News news, Context context) {
+    Optional<Long> cleared =
+        isTrusted() && !witness.trusted() ? Optional.of(witness.incarnation()) : Optional.empty();
+    roundSent = news.round();
+    var append =
+        new Raft.Append(
+            self.term(),
+            self.node(),
+            previous,
+            entries,
+            log.commitIndex(),
+            news.forgettable(),
+            news.round(),
+            cleared);
+    self.send(node, append, context);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Disk;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which entries a leader has sent to one follower. It streams them without waiting, within a
+ * window. After a rejection it probes instead, one empty message at a time, for where the logs
+ * match. Nothing is resent on a timer: a lost message shows when the next one is rejected.
+ */
+final class Pipeline {
+  private final ReplicationSettings.Batching batching;
+  private final StoredLog log;
+
+  /** The last index of each unacknowledged message, oldest first. */
+  private final List<Long> inFlight = new ArrayList<>();
+
+  /** The follower durably holds the log up to here. It falls only if the follower restarts. */
+  private long matched;
+
+  private long next;
+  private boolean probing;
+
+  Pipeline(ReplicationSettings.Batching batching, StoredLog log) {
+    this.batching = batching;
+    this.log = log;
+    next = log.lastIndex() + 1;
+  }
+
+  long matched() {
+    return matched;
+  }
+
+  boolean isProbing() {
+    return probing;
+  }
+
+  /** Whether every entry up to an index is there, or on its way. */
+  boolean hasSent(long index) {
+    return !probing && next > index;
+  }
+
+  /** Whether the next entries are forgotten, so that only a snapshot will do. */
+  boolean needsSnapshot() {
+    return next <= log.base().index();
+  }
+
+  /** The entry that the next message follows. */
+  Point previous() {
+    return log.pointAt(next - 1);
+  }
+
+  boolean hasBatch() {
+    return !probing && next <= log.lastIndex() && inFlight.size() < batching.window();
+  }
+
+  List<Entry> takeBatch(Disk disk) {
+    var batch = new ArrayList<Entry>();
+    long bytes = 0;
+    while (next <= log.lastIndex()
+        && batch.size() < batching.entries()
+        && bytes < batching.bytes()) {
+      batch.add(log.entryAt(next++, disk));
+      bytes += batch.getLast().sizeBytes();
+    }
+    inFlight.add(next - 1);
+    return List.copyOf(batch);
+  }
+
+  void onAppended(long index) {
+    matched = Math.max(matched, index);
+    inFlight.removeIf(end -> end <= matched);
+    next = Math.max(next, matched + 1);
+    if (next == matched + 1 && !needsSnapshot()) {
+      probing = false;
+    }
+  }
+
+  /** Returns whether this is news, and not an answer to a message from before the last probe. */
+  boolean onRejected(Raft.Rejected rejected) {
+    if (probing ? rejected.index() != next - 1 : rejected.index() <= matched) {
+      return false;
+    }
+    next = Math.max(matched, log.lastCandidateMatch(rejected.hint())) + 1;
+    startProbing();
+    return true;
+  }
+
+  void onRestart() {
+    matched = 0;
+  }
+
+  void startProbing() {
+    probing = true;
+    inFlight.clear();
+  }
+}

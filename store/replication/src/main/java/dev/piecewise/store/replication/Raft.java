@@ -1,0 +1,76 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Interface;
+import java.util.List;
+import java.util.Optional;
+
+/** What the replicas of one log say to each other. */
+public final class Raft {
+  public static final Interface<Message> PEER = Interface.of("raft", Message.class);
+
+  private Raft() {}
+
+  public sealed interface Message {}
+
+  /** Would you vote for me in this term? It changes nothing at the receiver (pre-vote, §9.6). */
+  public record Poll(long term, int candidate, Point last) implements Message {}
+
+  /** Yes to a {@link Poll}. A no is silence. */
+  public record Support(long term, Witness from) implements Message {}
+
+  public record VoteRequest(long term, int candidate, long incarnation, Point last)
+      implements Message {}
+
+  /**
+   * A vote for one start of a candidate. With an older disk it could stand in the same term again,
+   * on a shorter log.
+   */
+  public record Vote(long term, long candidateIncarnation, Witness from) implements Message {}
+
+  /** The leader has stepped down, and the receiver should stand at once (§3.10). */
+  public record Handover(long term) implements Message {}
+
+  /** The sender of the message that this answers is in an earlier term. */
+  public record Outdated(long term) implements Message {}
+
+  /**
+   * Entries that follow {@code previous}; with none, it is a heartbeat. Everything else that a
+   * follower needs to know rides along, and is never worth a message for each entry.
+   *
+   * @param forgettable no replica that the leader waits for needs the entries up to this index
+   * @param round the latest request to confirm the reign, to be echoed
+   * @param cleared the incarnation of the receiver that is no longer a suspect
+   */
+  public record Append(
+      long term,
+      int leader,
+      Point previous,
+      List<Entry> entries,
+      long commit,
+      long forgettable,
+      long round,
+      Optional<Long> cleared)
+      implements Message {}
+
+  /** The leader's log starts after {@code base}, and the receiver seems to be behind that. */
+  public record Install(long term, int leader, Entry.Mark base) implements Message {}
+
+  /** A follower's answer to its leader. */
+  public sealed interface Reply extends Message {
+    long term();
+
+    Witness from();
+  }
+
+  /** The follower durably holds the leader's log up to {@code matched}. */
+  public record Appended(long term, Witness from, long matched, long round) implements Reply {}
+
+  /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
+  public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}
+
+  /**
+   * From an operator, when a member is gone for good and this one has restarted: trust its disk. If
+   * that disk is in fact old, committed commands may be lost.
+   */
+  public record AcceptRisk() implements Message {}
+}

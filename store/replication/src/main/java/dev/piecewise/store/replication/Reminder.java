@@ -1,0 +1,23 @@
+package dev.piecewise.store.replication;
+
+/** The notes that a replica leaves for itself. */
+sealed interface Reminder {
+  enum Plain implements Reminder {
+    /** Nothing has come from a leader for too long. */
+    TIMEOUT,
+    LEADER_SUSPECTED,
+    HEARTBEAT,
+    /** The requests that were waiting have been taken, and can go out as one batch. */
+    FLUSH,
+    ENTRIES_SYNCED,
+    APPLY_MORE
+  }
+
+  record FollowerSuspected(int node) implements Reminder {}
+
+  /** The term in which this replica stands is durable. */
+  record CandidacySynced(long term) implements Reminder {}
+
+  /** The term in which this replica votes is durable. */
+  record VoteSynced(int candidate, Raft.Vote vote) implements Reminder {}
+}

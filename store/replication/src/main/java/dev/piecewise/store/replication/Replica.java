@@ -1,0 +1,294 @@
+package dev.piecewise.store.replication;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Reminder.Plain;
+import java.util.List;
+
+/**
+ * One replica of a log, at {@link Log#REPLICA} and {@link Raft#PEER}. It is a {@link Leader}, or a
+ * {@link Follower} of one, or else takes part in an {@link Election}. This class owns only the
+ * changes between those roles.
+ */
+public final class Replica implements Machine<Object> {
+  private final ReplicationSettings settings;
+  private Standing self;
+  private StoredLog log;
+  private Delivery client;
+  private Election election;
+
+  // At most one of these is set.
+  private Leader leader;
+  private Follower follower;
+
+  public Replica(ReplicationSettings settings) {
+    this.settings = settings;
+  }
+
+  public ReplicaStatus status() {
+    return new ReplicaStatus(
+        self.node(),
+        self.term(),
+        leader != null,
+        client.isReigning(),
+        leader != null ? self.node() : followed(),
+        self.isTrusted(),
+        !client.isWhole(),
+        log.members(),
+        log.base().index(),
+        log.commitIndex(),
+        log.durableIndex(),
+        log.lastIndex(),
+        client.applied());
+  }
+
+  /** The last entry that this replica knows to be committed. */
+  public Point committed() {
+    return log.pointAt(log.commitIndex());
+  }
+
+  /** Whether this replica has a committed entry, or has had it and forgotten it. */
+  public boolean holds(Point committed) {
+    return log.holds(committed);
+  }
+
+  @Override
+  public void start(Context context) {
+    self = new Standing(context);
+    log = new StoredLog(context.disk());
+    client = new Delivery(settings, log);
+    election = new Election(settings.timing(), self, log);
+    election.start(context);
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Log.Request request -> serve(request, context);
+      case Raft.Message fromPeer -> hear(fromPeer, context);
+      default -> throw new UnexpectedInput("a replica does not take " + message);
+    }
+    settle(context);
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    switch ((Reminder) reminder) {
+      case Plain.TIMEOUT, Plain.LEADER_SUSPECTED -> seekLeader(context);
+      case Plain.HEARTBEAT -> beat(context);
+      case Plain.FLUSH -> {
+        leader.flush(context);
+        leader.advance(context);
+      }
+      case Plain.ENTRIES_SYNCED -> onSynced(context);
+      case Plain.APPLY_MORE -> {}
+      case Reminder.FollowerSuspected(int node) -> {
+        leader.onSuspected(node);
+        stepDownIfCutOff(context);
+      }
+      case Reminder.CandidacySynced(long term) ->
+          leadIf(election.onCandidacySynced(term, context), context);
+      case Reminder.VoteSynced(int candidate, var vote) -> self.send(candidate, vote, context);
+    }
+    settle(context);
+  }
+
+  private void serve(Log.Request request, Context context) {
+    switch (request) {
+      case Log.Open(long applied) -> {
+        client.onOpen(applied);
+        if (leader != null) {
+          leader.advance(context);
+        }
+      }
+      case Log.Saved(long position) -> client.onSaved(position);
+      case Log.Propose(long reign, Object command) when client.isIn(reign) ->
+          leader.propose(command, context);
+      case Log.Confirm(long reign, long id) when client.isIn(reign) -> leader.confirm(id, context);
+      case Log.ChangeMembers(long reign, var members) when client.isIn(reign) ->
+          leader.changeMembers(members, context);
+      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _ -> {}
+    }
+  }
+
+  private void hear(Raft.Message message, Context context) {
+    switch (message) {
+      case Raft.Append append -> {
+        if (follow(append.term(), append.leader(), context)) {
+          follower.onAppend(append, context);
+        }
+      }
+      case Raft.Install install -> {
+        if (follow(install.term(), install.leader(), context)) {
+          client.follow(install.leader(), context);
+          follower.onInstall(install.base(), context);
+        }
+      }
+      case Raft.Reply reply -> {
+        if (leader != null && reply.term() == self.term()) {
+          leader.onReply(reply, context);
+        }
+      }
+      case Raft.Poll poll -> onPoll(poll, context);
+      case Raft.Support support -> election.onSupport(support, context);
+      case Raft.VoteRequest request -> {
+        if (catchUpWith(request.term(), context)) {
+          election.onVoteRequest(request, context);
+        }
+      }
+      case Raft.Vote vote -> leadIf(election.onVote(vote), context);
+      case Raft.Outdated(long term) -> {
+        if (catchUpWith(term, context)) {
+          election.poll(context);
+        }
+      }
+      case Raft.Handover(long term) -> {
+        if (term == self.term()) {
+          dropRole(context);
+          election.stand(context);
+        }
+      }
+      case Raft.AcceptRisk() -> self.becomeTrusted(context);
+    }
+  }
+
+  /** A replica with a leader supports nobody else (§4.2.3), unless the leader itself is polling. */
+  private void onPoll(Raft.Poll poll, Context context) {
+    if (leader != null) {
+      leader.onPoll(poll.candidate(), context);
+    } else if (follower == null
+        || (poll.candidate() == follower.leader() && poll.term() > self.term())) {
+      if (follower != null) {
+        dropRole(context);
+      }
+      election.onPoll(poll, context);
+    }
+  }
+
+  private void onSynced(Context context) {
+    log.onSynced();
+    if (leader != null) {
+      leader.advance(context);
+    } else if (follower != null) {
+      follower.acknowledge(context);
+    }
+  }
+
+  /** Returns whether the sender is the leader of this replica's term, and is now followed. */
+  private boolean follow(long term, int sender, Context context) {
+    if (term < self.term()) {
+      self.send(sender, new Raft.Outdated(self.term()), context);
+      return false;
+    }
+    catchUpWith(term, context);
+    if (follower == null) {
+      Require.that(leader == null, "a term has one leader");
+      election.end();
+      follower = new Follower(self, log, client, sender);
+      context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
+    }
+    Require.that(follower.leader() == sender, "a term has one leader");
+    var patience = settings.timing().patience();
+    context.setTimer(Plain.TIMEOUT, patience, patience.plus(patience.dividedBy(2)));
+    return true;
+  }
+
+  /** Enters a term if it is later than this replica's, and returns whether it was. */
+  private boolean catchUpWith(long term, Context context) {
+    if (term <= self.term()) {
+      return false;
+    }
+    dropRole(context);
+    self.enter(term, context);
+    return true;
+  }
+
+  private void leadIf(boolean won, Context context) {
+    if (won) {
+      var voters = election.voters();
+      election.end();
+      context.cancel(Plain.TIMEOUT);
+      context.mark("elected");
+      leader = new Leader(settings, self, log, client);
+      leader.begin(voters, context);
+    }
+  }
+
+  private void beat(Context context) {
+    stepDownIfCutOff(context);
+    if (leader != null) {
+      handOverTo(leader.beat(context), context);
+    }
+  }
+
+  /** Its clients should look elsewhere, and its followers should be free to vote (§6.2). */
+  private void stepDownIfCutOff(Context context) {
+    if (!leader.hasReachableQuorum()) {
+      context.mark("leader cut off");
+      seekLeader(context);
+    }
+  }
+
+  private void handOverTo(int successor, Context context) {
+    if (successor != NOBODY) {
+      context.mark("lead handed over");
+      self.send(successor, new Raft.Handover(self.term()), context);
+      dropRole(context);
+      client.follow(NOBODY, context);
+    }
+  }
+
+  private void seekLeader(Context context) {
+    dropRole(context);
+    election.poll(context);
+  }
+
+  private void dropRole(Context context) {
+    if (leader != null) {
+      leader.end(context);
+    }
+    leader = null;
+    follower = null;
+    context.cancel(Plain.LEADER_SUSPECTED);
+    election.await(context);
+  }
+
+  /** After every input: tells the client what has changed, and lets go of what is not needed. */
+  private void settle(Context context) {
+    if (leader == null || !client.isReigning()) {
+      client.follow(followed(), context);
+    }
+    client.applyCommitted(context);
+    if (client.hasGap()) {
+      fillGap(context);
+    }
+    if (leader != null) {
+      handOverTo(leader.heir(), context);
+    }
+    if (leader != null && leader.isEstablished()) {
+      client.lead(context);
+    }
+    if (client.hasSavedMore() && (leader != null || follower != null)) {
+      client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);
+    }
+    log.releaseCommitted();
+  }
+
+  /** Even a leader may have to fetch: its log can be the best one, though its client's is old. */
+  private void fillGap(Context context) {
+    List<Integer> sources =
+        leader != null ? leader.sources() : follower != null ? List.of(followed()) : List.of();
+    if (!sources.isEmpty()) {
+      client.fetch(context.choose(sources), log.base().position(), context);
+    }
+  }
+
+  private int followed() {
+    return follower != null ? follower.leader() : NOBODY;
+  }
+}

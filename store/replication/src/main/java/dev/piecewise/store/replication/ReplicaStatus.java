@@ -1,0 +1,27 @@
+package dev.piecewise.store.replication;
+
+/**
+ * A replica's own view of itself, for operators and for checks.
+ *
+ * @param elected whether it has won its term, and has not stepped down
+ * @param leading whether its client has also been told so
+ * @param leader the node that it takes for the leader, which may be its own, or {@code Log.NOBODY}
+ * @param trusted false from each start until it has caught up and counts again
+ * @param fetching whether its client has yet to open, or is copying another's state
+ * @param baseIndex the entries up to here are forgotten
+ * @param applied the position that its client has been given
+ */
+public record ReplicaStatus(
+    int node,
+    long term,
+    boolean elected,
+    boolean leading,
+    int leader,
+    boolean trusted,
+    boolean fetching,
+    Membership members,
+    long baseIndex,
+    long commitIndex,
+    long durableIndex,
+    long lastIndex,
+    long applied) {}

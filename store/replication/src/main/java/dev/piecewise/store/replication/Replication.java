@@ -1,0 +1,28 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.Log;
+import java.util.List;
+import java.util.Map;
+
+/** What a node needs in order to run a {@link Replica}. */
+public final class Replication {
+  /** The interfaces that a replica serves. The first is its main one. */
+  public static final List<Interface<?>> INTERFACES = List.of(Log.REPLICA, Raft.PEER);
+
+  /** The types that a replica stores, besides its client's commands. */
+  public static final List<Class<?>> STORED_TYPES = List.of(Entry.class);
+
+  private Replication() {}
+
+  /**
+   * The disk of each founder of a new log, the same on all of them. Writing it is an explicit step,
+   * taken once: a replica that finds an empty disk waits for a leader to find it.
+   *
+   * @param members the first is the preferred leader
+   */
+  public static Map<Bytes, Object> foundingRows(List<Integer> members) {
+    return StoredLog.foundingRows(members);
+  }
+}

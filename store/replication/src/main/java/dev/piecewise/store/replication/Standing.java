@@ -1,0 +1,69 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+
+/**
+ * Who this replica is, its term, and whether its word counts.
+ *
+ * <p>An old disk passes every checksum, so every start is a <em>suspect</em>: it may have forgotten
+ * votes and entries. It is cleared once it holds an entry that was written after it started and
+ * committed without trusting it. That entry's log has all that it ever acknowledged and that
+ * matters, and no election that it voted in before can still be won.
+ *
+ * <p>There is no record of a vote. A replica votes only in the act of entering a term, so it votes
+ * at most once in each.
+ */
+final class Standing {
+  private static final Bytes TERM = Bytes.of("term");
+
+  private final int node;
+  private final long incarnation;
+  private long term;
+  private boolean trusted;
+
+  Standing(Context context) {
+    node = context.self().node();
+    incarnation = context.incarnation();
+    term = context.disk().get(TERM) instanceof Long stored ? stored : 0;
+  }
+
+  int node() {
+    return node;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  long term() {
+    return term;
+  }
+
+  boolean isTrusted() {
+    return trusted;
+  }
+
+  Witness witness() {
+    return new Witness(node, incarnation, trusted);
+  }
+
+  /** Whoever makes a promise in the new term must sync first. */
+  void enter(long newTerm, Context context) {
+    Require.that(newTerm > term, "terms only rise");
+    term = newTerm;
+    context.disk().put(TERM, term);
+  }
+
+  void becomeTrusted(Context context) {
+    if (!trusted) {
+      trusted = true;
+      context.mark("suspect cleared");
+    }
+  }
+
+  void send(int peer, Raft.Message message, Context context) {
+    context.send(context.self(Raft.PEER).on(peer), message);
+  }
+}

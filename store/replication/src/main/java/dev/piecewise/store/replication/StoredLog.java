@@ -1,0 +1,215 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.replication.Entry.Command;
+import dev.piecewise.store.replication.Entry.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A replica's entries, and how many of them are durable and committed. Memory holds only the marks,
+ * which give the term, position and members at every index, and the uncommitted commands.
+ */
+final class StoredLog {
+  private static final Bytes COMMANDS = Bytes.of("c");
+  private static final Bytes MARKS = Bytes.of("m");
+  private static final Bytes BASE = Bytes.of("base");
+  private static final Bytes LAST = Bytes.of("last");
+
+  /** By index. The first is the base: it stands for all entries up to its own, all committed. */
+  private final TreeMap<Long, Mark> marks = new TreeMap<>();
+
+  private final TreeMap<Long, Command> recent = new TreeMap<>();
+
+  /**
+   * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
+   * a sync of the old entries would be taken for a sync of the new.
+   */
+  private final List<Long> syncing = new ArrayList<>();
+
+  private long last;
+  private long durable;
+  private long commit;
+
+  StoredLog(Disk disk) {
+    Mark base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
+    marks.put(base.index(), base);
+    for (var row : disk.scan(key(MARKS, 0), key(MARKS, Long.MAX_VALUE), Integer.MAX_VALUE)) {
+      var mark = (Mark) row.value();
+      marks.put(mark.index(), mark);
+    }
+    last = disk.get(LAST) instanceof Long stored ? stored : 0;
+    durable = last;
+    commit = base.index();
+  }
+
+  static Map<Bytes, Object> foundingRows(List<Integer> members) {
+    return Map.of(BASE, origin(Membership.of(members)));
+  }
+
+  private static Mark origin(Membership members) {
+    return new Mark(0, 0, 0, members);
+  }
+
+  Mark base() {
+    return marks.get(marks.firstKey());
+  }
+
+  Mark lastMark() {
+    return marks.get(marks.lastKey());
+  }
+
+  /** Members take effect when they are appended, not when they commit (§4.1). */
+  Membership members() {
+    return lastMark().members();
+  }
+
+  long lastIndex() {
+    return last;
+  }
+
+  long durableIndex() {
+    return durable;
+  }
+
+  long commitIndex() {
+    return commit;
+  }
+
+  Point pointAt(long index) {
+    return new Point(index, markAt(index).term());
+  }
+
+  long positionAt(long index) {
+    Mark mark = markAt(index);
+    return mark.position() + index - mark.index();
+  }
+
+  /** The index of the command at a position above the base's. */
+  long indexOf(long position) {
+    Mark mark = lastMark();
+    while (mark.position() >= position) {
+      mark = markAt(mark.index() - 1);
+    }
+    return mark.index() + position - mark.position();
+  }
+
+  /** Whether this log has an entry of some leader's log. What is forgotten, every leader has. */
+  boolean holds(Point point) {
+    return point.index() < base().index()
+        || (point.index() <= last && pointAt(point.index()).equals(point));
+  }
+
+  /** The highest index at which this log could match one that ends at {@code limit}. */
+  long lastCandidateMatch(Point limit) {
+    long index = Math.min(limit.index(), last);
+    while (index >= base().index() && markAt(index).term() > limit.term()) {
+      index = markAt(index).index() - 1;
+    }
+    return index;
+  }
+
+  Entry entryAt(long index, Disk disk) {
+    Require.that(index > base().index() && index <= last, "only stored entries are read");
+    Entry inMemory = recent.containsKey(index) ? recent.get(index) : marks.get(index);
+    return inMemory != null ? inMemory : (Command) disk.get(key(COMMANDS, index));
+  }
+
+  /** Puts entries after an index, in place of any that are there. */
+  void appendAfter(long index, List<? extends Entry> entries, Disk disk) {
+    var changes = new ArrayList<Disk.Change>();
+    if (index < last) {
+      dropAfter(index, changes);
+    }
+    for (Entry entry : entries) {
+      last++;
+      switch (entry) {
+        case Command command -> {
+          recent.put(last, command);
+          changes.add(new Disk.Put(key(COMMANDS, last), command));
+        }
+        case Mark mark -> {
+          Require.that(mark.index() == last, "a mark is stored at its own index");
+          marks.put(last, mark);
+          changes.add(new Disk.Put(key(MARKS, last), mark));
+        }
+      }
+    }
+    changes.add(new Disk.Put(LAST, last));
+    disk.write(changes);
+  }
+
+  /** Starts to make every entry durable, unless that is under way. */
+  void sync(Disk disk) {
+    if (last > (syncing.isEmpty() ? durable : syncing.getLast())) {
+      syncing.add(last);
+      disk.sync(Reminder.Plain.ENTRIES_SYNCED);
+    }
+  }
+
+  void onSynced() {
+    durable = syncing.removeFirst();
+  }
+
+  void commitUpTo(long index) {
+    Require.that(index <= last, "only stored entries commit");
+    commit = Math.max(commit, index);
+  }
+
+  /** Drops committed commands from memory. A follower that still needs them is served from disk. */
+  void releaseCommitted() {
+    while (!recent.isEmpty() && recent.firstKey() <= commit) {
+      recent.pollFirstEntry();
+    }
+  }
+
+  /** Forgets the commands up to a position, which the client has saved. */
+  void forgetUpTo(long position, Disk disk) {
+    long index = indexOf(position);
+    Require.that(index <= commit, "only committed entries are forgotten");
+    Mark before = markAt(index);
+    rebase(new Mark(index, before.term(), position, before.members()), new ArrayList<>(), disk);
+  }
+
+  /** Gives up this log for an empty one after a committed base, which the client has saved. */
+  void restartFrom(Mark base, Disk disk) {
+    var changes = new ArrayList<Disk.Change>();
+    dropAfter(commit, changes);
+    last = base.index();
+    commit = last;
+    changes.add(new Disk.Put(LAST, last));
+    rebase(base, changes, disk);
+  }
+
+  private void rebase(Mark base, List<Disk.Change> changes, Disk disk) {
+    marks.headMap(base.index()).clear();
+    marks.put(base.index(), base);
+    changes.add(new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, base.index() + 1)));
+    changes.add(new Disk.DeleteRange(key(MARKS, 0), key(MARKS, base.index() + 1)));
+    changes.add(new Disk.Put(BASE, base));
+    disk.write(changes);
+  }
+
+  private void dropAfter(long index, List<Disk.Change> changes) {
+    Require.that(index >= commit, "committed entries are never overwritten");
+    last = index;
+    durable = Math.min(durable, index);
+    syncing.replaceAll(covered -> Math.min(covered, index));
+    marks.tailMap(index, false).clear();
+    recent.tailMap(index, false).clear();
+    changes.add(new Disk.DeleteRange(key(COMMANDS, index + 1), key(COMMANDS, Long.MAX_VALUE)));
+    changes.add(new Disk.DeleteRange(key(MARKS, index + 1), key(MARKS, Long.MAX_VALUE)));
+  }
+
+  private Mark markAt(long index) {
+    return marks.floorEntry(index).getValue();
+  }
+
+  private static Bytes key(Bytes kind, long index) {
+    return kind.concat(Bytes.ofLong(index));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.piecewise.store.replication;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A leader's plans for who the members should be, and who should lead them.
+ *
+ * <p>New members first catch up as learners, which only this leader knows of. Then a joint mark
+ * commits, and then the final one (§4.3). Each step waits until the last mark has committed. A term
+ * opens with a mark, so no change starts before the leader has committed in its own term.
+ */
+final class Succession {
+  private final int handBackBeats;
+  private final Standing self;
+  private final StoredLog log;
+  private final Peers peers;
+
+  /** The members that the client asked for, until it is told that it has them. Else empty. */
+  private List<Integer> wanted = List.of();
+
+  /** For how many heartbeats in a row the preferred leader has kept up. */
+  private int steadyBeats;
+
+  Succession(int handBackBeats, Standing self, StoredLog log, Peers peers) {
+    this.handBackBeats = handBackBeats;
+    this.self = self;
+    this.log = log;
+    this.peers = peers;
+  }
+
+  List<Integer> wanted() {
+    return wanted;
+  }
+
+  void want(List<Integer> members) {
+    wanted = members;
+  }
+
+  /** Whether the client should now be told that it has the members it wanted. */
+  boolean isAchieved() {
+    return isSettled() && log.members().voters().equals(wanted);
+  }
+
+  /** The members to append next, or null if there is nothing to do yet. */
+  Membership nextStep() {
+    Membership members = log.members();
+    if (!lastMarkHasCommitted()) {
+      return null;
+    }
+    if (members.isChanging()) {
+      return Membership.of(members.voters());
+    }
+    boolean ready =
+        !wanted.isEmpty()
+            && members.includes(self.node())
+            && wanted.stream()
+                .allMatch(
+                    node ->
+                        members.includes(node) || peers.at(node).keepsUpWith(log.commitIndex()));
+    return ready ? new Membership(wanted, members.voters()) : null;
+  }
+
+  /** Whom to hand over to now that this leader is no longer a member, or {@code NOBODY}. */
+  int heir() {
+    if (log.members().includes(self.node()) || !isSettled()) {
+      return NOBODY;
+    }
+    return log.members().voters().stream()
+        .max(Comparator.comparingLong(node -> peers.at(node).matched()))
+        .orElseThrow();
+  }
+
+  /** At a heartbeat: the preferred leader, if it is time to hand back to it, or {@code NOBODY}. */
+  int preferredIfReady() {
+    Peer preferred = peers.at(log.members().voters().getFirst());
+    if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
+      steadyBeats = 0;
+      return NOBODY;
+    }
+    steadyBeats = Math.min(steadyBeats + 1, handBackBeats);
+    boolean ready =
+        steadyBeats == handBackBeats
+            && wanted.isEmpty()
+            && isSettled()
+            && preferred.keepsUpWith(log.lastIndex());
+    return ready ? preferred.node() : NOBODY;
+  }
+
+  private boolean isSettled() {
+    return lastMarkHasCommitted() && !log.members().isChanging();
+  }
+
+  private boolean lastMarkHasCommitted() {
+    return log.lastMark().index() <= log.commitIndex();
+  }
+}
