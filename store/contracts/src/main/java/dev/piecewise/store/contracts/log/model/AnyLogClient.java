@@ -1,0 +1,211 @@
+package dev.piecewise.store.contracts.log.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.log.Log;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The clients of all the replicas of one log, doing whatever the contract allows. They are one
+ * model so that they share a budget, and so that one can copy only what another really has.
+ */
+public final class AnyLogClient implements SharedModel<Log.Notice> {
+  /**
+   * The most that all the clients ask for in a run.
+   *
+   * @param changes the members to ask for, in turn
+   */
+  public record Demand(int proposals, int confirms, int saves, List<List<Integer>> changes) {
+    public Demand(int proposals, int confirms, int saves) {
+      this(proposals, confirms, saves, List.of());
+    }
+  }
+
+  /** The client on one node. Only {@code saved} and {@code rolledBack} outlast a crash. */
+  private static final class Client {
+    long saved;
+    boolean rolledBack;
+    boolean gone;
+    boolean started;
+    long applied;
+    Log.Fetch fetch;
+
+    /** The reign that it is in, or 0. */
+    long reign;
+
+    int unapplied;
+    long unconfirmed;
+    List<Integer> wanted;
+  }
+
+  private final String name;
+  private final Demand demand;
+  private final TreeMap<Integer, Client> clients = new TreeMap<>();
+  private int proposals;
+  private int confirms;
+  private int saves;
+  private int changes;
+
+  public AnyLogClient(String name, List<Integer> nodes, Demand demand) {
+    this.name = name;
+    this.demand = demand;
+    nodes.forEach(node -> clients.put(node, new Client()));
+  }
+
+  /** How many clients think that they lead. */
+  public long leaders() {
+    return clients.values().stream().filter(client -> client.reign > 0).count();
+  }
+
+  public long applied(int node) {
+    return clients.get(node).applied;
+  }
+
+  public long highestApplied() {
+    return clients.values().stream().mapToLong(client -> client.applied).max().orElseThrow();
+  }
+
+  public boolean isGone(int node) {
+    return clients.get(node).gone;
+  }
+
+  /** Whether one client leads, and has the answer to all that it asked in its reign. */
+  public boolean isServed() {
+    return leaders() == 1
+        && clients.values().stream()
+            .allMatch(each -> each.unapplied == 0 && each.unconfirmed == 0 && each.wanted == null);
+  }
+
+  @Override
+  public void receive(Log.Notice notice, Context context) {
+    Client client = clients.get(context.self().node());
+    switch (notice) {
+      case Log.Apply(long position, _) -> {
+        client.applied = position;
+        client.unapplied -= client.reign > 0 ? 1 : 0;
+      }
+      case Log.Lead(long reign) -> client.reign = reign;
+      case Log.Follow _ -> {
+        client.reign = 0;
+        client.unapplied = 0;
+        client.unconfirmed = 0;
+        client.wanted = null;
+      }
+      case Log.Confirmed(_, long id) -> {
+        if (id == client.unconfirmed) {
+          client.unconfirmed = 0;
+        }
+      }
+      case Log.Fetch fetch -> client.fetch = fetch;
+      case Log.MembersChanged(_, var members) -> {
+        if (members.equals(client.wanted)) {
+          client.wanted = null;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {
+    Client before = clients.get(node);
+    var after = new Client();
+    after.gone = crash == Crash.FOR_GOOD;
+    after.saved = crash == Crash.EMPTY_DISK || after.gone ? 0 : before.saved;
+    after.rolledBack = after.saved > 0 && (crash == Crash.OLDER_DISK || before.rolledBack);
+    clients.put(node, after);
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    clients.forEach(
+        (node, client) -> {
+          if (client.gone) {
+            return;
+          }
+          if (!client.started) {
+            offerStart(node, client, actions);
+          } else if (client.fetch != null) {
+            offerCopy(node, client, actions);
+          } else {
+            offerSave(node, client, actions);
+          }
+          if (client.reign > 0) {
+            offerRequests(node, client, actions);
+          }
+        });
+  }
+
+  private void offerStart(int node, Client client, Actions actions) {
+    for (long each = client.rolledBack ? 0 : client.saved; each <= client.saved; each++) {
+      long position = each;
+      actions.will(node + " opens at " + position, context -> open(node, position, context));
+    }
+  }
+
+  private void offerCopy(int node, Client client, Actions actions) {
+    long copied = clients.get(client.fetch.from()).applied;
+    if (copied >= client.fetch.atLeast()) {
+      actions.will(node + " copies", context -> open(node, copied, context));
+      actions.may(node + " gives up", context -> open(node, client.applied, context));
+    } else {
+      actions.will(node + " gives up", context -> open(node, client.applied, context));
+    }
+  }
+
+  private void offerSave(int node, Client client, Actions actions) {
+    if (saves < demand.saves() && client.applied > client.saved) {
+      actions.may(
+          node + " saves",
+          context -> {
+            saves++;
+            client.saved = client.applied;
+            ask(node, new Log.Saved(client.saved), context);
+          });
+    }
+  }
+
+  private void offerRequests(int node, Client client, Actions actions) {
+    if (proposals < demand.proposals()) {
+      actions.may(
+          node + " proposes",
+          context -> {
+            client.unapplied++;
+            ask(node, new Log.Propose(client.reign, "c" + ++proposals), context);
+          });
+    }
+    if (confirms < demand.confirms()) {
+      actions.may(
+          node + " confirms",
+          context -> {
+            client.unconfirmed = ++confirms;
+            ask(node, new Log.Confirm(client.reign, confirms), context);
+          });
+    }
+    if (changes < demand.changes().size()) {
+      actions.may(
+          node + " changes the members",
+          context -> {
+            client.wanted = demand.changes().get(changes++);
+            ask(node, new Log.ChangeMembers(client.reign, client.wanted), context);
+          });
+    }
+  }
+
+  private void open(int node, long position, ModelContext context) {
+    Client client = clients.get(node);
+    client.started = true;
+    client.rolledBack = false;
+    client.fetch = null;
+    client.applied = position;
+    client.saved = position;
+    ask(node, new Log.Open(position), context);
+  }
+
+  private void ask(int node, Log.Request request, ModelContext context) {
+    context.at(Log.CLIENT.at(node, name)).send(Log.REPLICA.at(node, name), request);
+  }
+}
