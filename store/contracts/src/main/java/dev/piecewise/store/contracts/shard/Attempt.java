@@ -7,7 +7,17 @@ package dev.piecewise.store.contracts.shard;
  *     Shard.Sealed} that it has heard. Never negative. Shards forget attempts in this order
  * @param origin differs for each start of each coordinator
  */
-public record Attempt(long stamp, long origin, long number) {
+public record Attempt(long stamp, long origin, long number) implements Comparable<Attempt> {
+  @Override
+  public int compareTo(Attempt other) {
+    if (stamp != other.stamp) {
+      return Long.compare(stamp, other.stamp);
+    }
+    return origin != other.origin
+        ? Long.compare(origin, other.origin)
+        : Long.compare(number, other.number);
+  }
+
   @Override
   public String toString() {
     return "attempt " + stamp + "." + origin + "." + number;

@@ -1,0 +1,127 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.BrokenPromise;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Function;
+
+/**
+ * What a part means to a shard that does not remember everything, as pure functions.
+ *
+ * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of ids, and the
+ * versions of deleted keys, for {@code generationsKept} whole ones. Versions carry the generation
+ * in their high bits, so a key whose past is forgotten never repeats one, and a watch is touched
+ * needlessly only if its key is absent and the watch is older than all that is kept.
+ *
+ * @param expiredBelowMillis above the deadline of every outcome that has been forgotten
+ */
+public record Judge(long generation, int generationsKept, long expiredBelowMillis) {
+  /** The most that the values read by one part may add up to. */
+  public static final int MAX_READ_BYTES = 8 << 20;
+
+  /** The same for the values written, which appends can make far larger than the request. */
+  public static final int MAX_WRITTEN_BYTES = 16 << 20;
+
+  private static final int WRITE_COUNT_BITS = 40;
+  private static final long NO_VERSION = -1;
+
+  public static Judge first(int generationsKept) {
+    return new Judge(0, generationsKept, Long.MIN_VALUE);
+  }
+
+  /** The vote on a part, if nothing else were under way. */
+  public Vote vote(
+      Part part, Function<Bytes, Cell> cells, Function<Bytes, Optional<Outcome>> outcomes) {
+    if (part.claim().isPresent()) {
+      Part.Claim claim = part.claim().get();
+      Optional<Outcome> known = outcomes.apply(claim.id());
+      if (known.isPresent()) {
+        return new Vote.Known(known.get());
+      }
+      if (claim.outcome().untilMillis() < expiredBelowMillis) {
+        return new Vote.Expired();
+      }
+    }
+    var ops = new ArrayList<Op>(part.ops().size());
+    for (Op op : part.ops()) {
+      ops.add(op instanceof Op.IfVersion watch ? renewed(watch, cells.apply(op.key())) : op);
+    }
+    return switch (Meaning.run(ops, key -> renewed(cells.apply(key)))) {
+      case Meaning.FailedAt(int index, Failure why) -> new Vote.Declined(index, why);
+      case Meaning.AllHeld held -> unlessTooLarge(held);
+    };
+  }
+
+  /** What committing a part writes, given that this judge voted yes on it. */
+  public SortedMap<Bytes, Cell> writes(Part part, Function<Bytes, Cell> cells) {
+    var writing = new ArrayList<Op>(part.ops());
+    writing.removeIf(op -> !Meaning.mayWrite(op));
+    if (Meaning.run(writing, key -> renewed(cells.apply(key))) instanceof Meaning.AllHeld held) {
+      return held.writes();
+    }
+    throw new BrokenPromise("a yes stays true until it is decided");
+  }
+
+  /** Whether what dates from a generation has been kept for long enough. */
+  public boolean mayForget(long since) {
+    return generation > since + generationsKept;
+  }
+
+  public Judge older() {
+    return new Judge(generation + 1, generationsKept, expiredBelowMillis);
+  }
+
+  public Judge forgetting(Outcome outcome) {
+    long until = outcome.untilMillis();
+    return until == Outcome.NO_DEADLINE || until < expiredBelowMillis
+        ? this
+        : new Judge(generation, generationsKept, until + 1);
+  }
+
+  private Cell renewed(Cell cell) {
+    long least = generation << WRITE_COUNT_BITS;
+    return cell.version() >= least ? cell : new Cell(cell.value(), least);
+  }
+
+  /** The same watch in terms of this generation. */
+  private Op renewed(Op.IfVersion watch, Cell cell) {
+    long watchedIn = watch.version() >> WRITE_COUNT_BITS;
+    boolean untouched =
+        watch.version() == Math.max(cell.version(), watchedIn << WRITE_COUNT_BITS)
+            && (cell.isPresent() || !mayForget(watchedIn));
+    if (untouched) {
+      return new Op.IfVersion(watch.key(), renewed(cell).version());
+    }
+    return watchedIn == generation ? watch : new Op.IfVersion(watch.key(), NO_VERSION);
+  }
+
+  private static Vote unlessTooLarge(Meaning.AllHeld held) {
+    List<Result> results = held.results();
+    long read = 0;
+    for (int index = 0; index < results.size(); index++) {
+      read += results.get(index) instanceof Result.Value found ? length(found.value()) : 0;
+      if (read > MAX_READ_BYTES) {
+        return new Vote.Declined(index, Failure.TOO_LONG);
+      }
+    }
+    long written = 0;
+    for (Cell cell : held.writes().values()) {
+      written += length(cell.value());
+    }
+    return written > MAX_WRITTEN_BYTES
+        ? new Vote.Declined(results.size() - 1, Failure.TOO_LONG)
+        : new Vote.Yes(results);
+  }
+
+  private static int length(Optional<Bytes> value) {
+    return value.orElse(Bytes.EMPTY).length();
+  }
+}

@@ -1,0 +1,328 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Fellow.Stance;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One shard, as coordinators and fellow shards may rely on it. It knows nothing of locks or escrow:
+ * a vote may be cast whenever it commutes with all the undecided ones, and refused at any time.
+ *
+ * <p>Every replica serves, and crashes change nothing. A request that a real shard drops, because
+ * it reached a follower or a leader that died, looks from outside like one that the network lost.
+ */
+public final class ShardModel implements SharedModel<Object> {
+  /**
+   * How far time may go.
+   *
+   * @param lastGeneration 0 if time stands still, so that no id is ever forgotten
+   */
+  public record Aging(int generationsKept, int lastGeneration) {
+    public static final Aging NONE = new Aging(0, 0);
+  }
+
+  private final ShardMap map;
+  private final ShardMap.Owner owner;
+  private final int lastGeneration;
+  private final SortedMap<Attempt, Ballot> ballots = new TreeMap<>();
+  private final Queries queries = new Queries();
+  private final Watermarks watermarks;
+  private final Hints hints;
+  private Contents contents;
+  private Judge judge;
+
+  /** A shard that starts with those of the {@code cells} that are its own. */
+  public ShardModel(ShardMap map, int shard, Map<Bytes, Cell> cells, Aging aging) {
+    this.map = map;
+    owner = map.rangesOf(shard).getFirst().owner();
+    lastGeneration = aging.lastGeneration();
+    watermarks = new Watermarks(map, shard);
+    hints = new Hints(owner, map.epoch());
+    var own = new TreeMap<>(cells);
+    own.keySet().removeIf(key -> !owns(Slots.of(key)));
+    contents = new Contents(own, new TreeMap<>());
+    judge = Judge.first(aging.generationsKept());
+  }
+
+  public int shard() {
+    return owner.shard();
+  }
+
+  public Contents contents() {
+    return contents;
+  }
+
+  /** The attempts whose votes are cast, and have to stay true. */
+  public List<Attempt> undecided() {
+    return ballots.keySet().stream().filter(it -> ballots.get(it).held != null).toList();
+  }
+
+  public Optional<Vote> voteOn(Attempt attempt) {
+    return Optional.ofNullable(ballots.get(attempt)).map(ballot -> ballot.vote);
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {}
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Shard.Request request -> take(request, context.self().node());
+      case Fellow.Message fromFellow -> take(fromFellow);
+      default -> Require.ofSender(false, "a shard is sent only its own messages");
+    }
+    queries.look(this::certainVote);
+  }
+
+  private void take(Shard.Request request, int node) {
+    switch (request) {
+      case Shard.Prepare prepare -> {
+        Require.ofSender(prepare.slots().contains(prepare.part().slot()), "all parts are named");
+        if (serves(prepare.client(), owns(prepare.part()))) {
+          Ballot ballot = ballot(prepare.attempt(), prepare.part().slot(), prepare.client());
+          boolean same = ballot.prepare == null || ballot.prepare.equals(prepare);
+          Require.ofSender(same, "an attempt asks one thing of a shard");
+          ballot.prepare = prepare;
+        }
+      }
+      case Shard.Withdraw(Attempt attempt, int slot, Ref<Shard.Reply> client) -> {
+        if (serves(client, owns(slot))) {
+          ballot(attempt, slot, client).challenged = true;
+        }
+      }
+      case Shard.Decide(Attempt attempt, boolean commit) -> {
+        if (ballots.containsKey(attempt) && ballots.get(attempt).held != null) {
+          decide(attempt, commit);
+        }
+      }
+      case Shard.Read read -> {
+        if (serves(read.client(), owns(read.part()))) {
+          queries.add(read);
+        }
+      }
+      case Shard.Scan scan -> {
+        if (serves(scan.client(), owns(Cursors.slotOf(scan.cursor())))) {
+          queries.add(scan.attempt(), scan, scan.client(), new Survey(contents, undecided()));
+        }
+      }
+      case Shard.Count count -> {
+        hints.meet(count.client());
+        queries.add(count.attempt(), count, count.client(), new Survey(contents, undecided()));
+      }
+      case Shard.Probe probe -> hints.owe(probe.client(), new Shard.Leader(shard(), node, node));
+    }
+  }
+
+  private void take(Fellow.Message message) {
+    switch (message) {
+      case Fellow.Resolve(Attempt attempt, int slot, Ref<Fellow.Message> asker) -> {
+        if (owns(slot)) {
+          ballot(attempt, slot, asker).challenged = true;
+        }
+      }
+      case Fellow.Resolved(Attempt attempt, int slot, Stance stance) -> {
+        Ballot ballot = ballots.get(attempt);
+        if (ballot != null && ballot.held != null) {
+          ballot.fellows.put(slot, stance);
+          if (stance == Stance.NO || ballot.fellows.size() == ballot.prepare.slots().size() - 1) {
+            decide(attempt, ballot.fellows.values().stream().allMatch(Stance.YES::equals));
+          }
+        }
+      }
+      case Fellow.Seal seal -> watermarks.asked(seal);
+      case Fellow.Settled settled -> watermarks.heard(settled);
+    }
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    ballots.forEach(
+        (attempt, ballot) -> {
+          offerVote(actions, attempt, ballot);
+          offerResolution(actions, attempt, ballot);
+          ballot.askers.forEach((asker, owed) -> offerAnswers(actions, attempt, asker, owed));
+        });
+    queries.offer(actions, map, contents);
+    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp());
+    hints.offer(actions, watermarks.marks());
+    offerAging(actions);
+  }
+
+  private void offerVote(Actions actions, Attempt attempt, Ballot ballot) {
+    if (possibleVote(attempt, ballot).isPresent()) {
+      actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
+    }
+  }
+
+  private void offerResolution(Actions actions, Attempt attempt, Ballot ballot) {
+    if (ballot.vote == null || ballot.vote instanceof Vote.No) {
+      return;
+    }
+    for (int slot : ballot.prepare.slots()) {
+      if (slot != ballot.slot) {
+        boolean needed = ballot.held != null && !ballot.fellows.containsKey(slot);
+        String name = "resolve " + attempt + " at slot " + slot;
+        Steps.willIf(needed, actions, name, context -> resolve(attempt, slot, context));
+      }
+    }
+  }
+
+  private void offerAnswers(Actions actions, Attempt attempt, Ref<?> asker, boolean owed) {
+    Ballot ballot = ballots.get(attempt);
+    String about = asker + " about " + attempt;
+    if (ballot.vote != null) {
+      Steps.willIf(owed, actions, "tell " + about, context -> tell(attempt, asker, context));
+    } else {
+      boolean due = ballot.challenged || possibleVote(attempt, ballot).isEmpty();
+      Steps.willIf(due, actions, "refuse " + about, context -> tell(attempt, asker, context));
+    }
+    if (asker.face().equals(Shard.CLIENT)
+        && attempt.stamp() < oldestUndecidedStamp()
+        && watermarks.fellowsAreSettledPast(attempt)) {
+      actions.mishap("forget, and tell " + about, context -> forget(attempt, asker, context));
+    }
+  }
+
+  private void offerAging(Actions actions) {
+    if (judge.generation() < lastGeneration) {
+      actions.mishap("grow older", _ -> change(contents, judge.older()));
+    }
+    contents
+        .ids()
+        .forEach(
+            (id, dated) -> {
+              if (judge.mayForget(dated.generation())) {
+                Judge next = judge.forgetting(dated.outcome());
+                actions.may("forget id " + id, _ -> change(contents.without(id), next));
+              }
+            });
+  }
+
+  /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
+  private Optional<Vote> commutingVote(Part part, boolean writes) {
+    Vote vote = contents.vote(part, judge);
+    var held = new ArrayList<Contents.Held>();
+    undecided().forEach(attempt -> held.add(ballots.get(attempt).held));
+    held.add(new Contents.Held(part, judge, vote, writes && vote instanceof Vote.Yes));
+    return contents.allCommute(held) ? Optional.of(vote) : Optional.empty();
+  }
+
+  private Optional<Vote> certainVote(Part part) {
+    return commutingVote(part, false);
+  }
+
+  private Optional<Vote> possibleVote(Attempt attempt, Ballot ballot) {
+    boolean open = ballot.vote == null && attempt.stamp() >= watermarks.sealedBelow();
+    return open && ballot.prepare != null
+        ? commutingVote(ballot.prepare.part(), true)
+        : Optional.empty();
+  }
+
+  private void cast(Attempt attempt, Ballot ballot) {
+    Vote vote = contents.vote(ballot.prepare.part(), judge);
+    ballot.vote = vote;
+    if (!(vote instanceof Vote.No)) {
+      ballot.held = new Contents.Held(ballot.prepare.part(), judge, vote, vote instanceof Vote.Yes);
+      if (ballot.prepare.slots().size() == 1) {
+        decide(attempt, true);
+      }
+    }
+  }
+
+  private void decide(Attempt attempt, boolean commit) {
+    Ballot ballot = ballots.get(attempt);
+    Contents after = commit ? contents.committing(ballot.held) : contents;
+    ballot.held = null;
+    ballot.fellows.clear();
+    queries.surveys().forEach(survey -> survey.decided(attempt, contents, after));
+    change(after, judge);
+  }
+
+  private void change(Contents nextContents, Judge nextJudge) {
+    contents = nextContents;
+    judge = nextJudge;
+    queries.look(this::certainVote);
+  }
+
+  private void resolve(Attempt attempt, int slot, Context context) {
+    ShardMap.Owner fellow = map.ownerOf(slot);
+    Ref<Fellow.Message> asker = Fellow.at(context.choose(owner.nodes()), shard());
+    Ref<Fellow.Message> replica = Fellow.at(context.choose(fellow.nodes()), fellow.shard());
+    context.send(replica, new Fellow.Resolve(attempt, slot, asker));
+  }
+
+  /** Tells the vote, which is a refusal if there was none. */
+  private void tell(Attempt attempt, Ref<?> asker, Context context) {
+    Ballot ballot = ballots.get(attempt);
+    ballot.vote = ballot.vote == null ? Vote.Refused.CONFLICT : ballot.vote;
+    ballot.askers.put(asker, false);
+    if (asker.face().equals(Fellow.SHARD)) {
+      var resolved = new Fellow.Resolved(attempt, ballot.slot, Stance.of(ballot.vote));
+      context.send(asker.as(Fellow.SHARD), resolved);
+      return;
+    }
+    boolean busy = ballot.vote instanceof Vote.Refused && context.chooseBoolean();
+    Vote told = busy ? Vote.Refused.BUSY : ballot.vote;
+    context.send(asker.as(Shard.CLIENT), new Shard.Voted(attempt, ballot.slot, told));
+    if (attempt.stamp() < watermarks.sealedBelow()) {
+      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
+    }
+  }
+
+  private void forget(Attempt attempt, Ref<?> asker, Context context) {
+    Ballot ballot = ballots.get(attempt);
+    watermarks.seal(attempt.stamp() + 1);
+    ballot.askers.put(asker, false);
+    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, ballot.slot));
+    hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
+  }
+
+  private Ballot ballot(Attempt attempt, int slot, Ref<?> asker) {
+    Ballot ballot = ballots.computeIfAbsent(attempt, _ -> new Ballot(slot));
+    Require.ofSender(ballot.slot == slot, "an attempt has one part on a shard");
+    ballot.askers.put(asker, true);
+    watermarks.saw(attempt);
+    return ballot;
+  }
+
+  private boolean serves(Ref<Shard.Reply> client, boolean owned) {
+    hints.meet(client);
+    if (!owned) {
+      hints.owe(client, new Shard.NotOwner(shard(), map.epoch()));
+    }
+    return owned;
+  }
+
+  private long oldestUndecidedStamp() {
+    return undecided().isEmpty() ? Long.MAX_VALUE : undecided().getFirst().stamp();
+  }
+
+  private boolean owns(Part part) {
+    return owns(part.slot()) && part.ops().stream().allMatch(op -> owns(Slots.of(op.key())));
+  }
+
+  private boolean owns(int slot) {
+    return map.ownerOf(slot).shard() == owner.shard();
+  }
+}

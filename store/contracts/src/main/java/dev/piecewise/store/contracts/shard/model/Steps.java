@@ -1,0 +1,19 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import java.util.function.Consumer;
+
+/** Offers the steps that are a duty at some times, and merely allowed at others. */
+final class Steps {
+  private Steps() {}
+
+  /** A step that will be taken if it is {@code owed}, and is otherwise a mishap. */
+  static void willIf(boolean owed, Actions actions, String name, Consumer<Context> step) {
+    if (owed) {
+      actions.will(name, step::accept);
+    } else {
+      actions.mishap(name, step::accept);
+    }
+  }
+}
