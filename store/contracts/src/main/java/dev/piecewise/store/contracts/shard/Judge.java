@@ -75,6 +75,11 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
     return generation > since + generationsKept;
   }
 
+  /** Whether a cell is the trace of a deletion that no watch can need any more. */
+  public boolean mayForget(Cell cell) {
+    return !cell.isPresent() && mayForget(cell.version() >> WRITE_COUNT_BITS);
+  }
+
   public Judge older() {
     return new Judge(generation + 1, generationsKept, expiredBelowMillis);
   }

@@ -1,0 +1,40 @@
+package dev.piecewise.store.participant;
+
+/** Counts the work that a leader has taken on, so that it can turn more away at the door. */
+final class Admission {
+  private final Workspace workspace;
+  private final Outbox outbox;
+  private final Settings.Limits limits;
+  private int tickets;
+  private long ticketBytes;
+
+  Admission(Workspace workspace, Outbox outbox, Settings.Limits limits) {
+    this.workspace = workspace;
+    this.outbox = outbox;
+    this.limits = limits;
+  }
+
+  boolean hasRoomForNewWork() {
+    return tickets + outbox.heldMessages() < limits.requests()
+        && ticketBytes + outbox.heldBytes() < limits.requestBytes();
+  }
+
+  /**
+   * Whether there is room to help finish old work. This counts only what the table will clear by
+   * itself, or two shards full of each other's attempts would never hear each other.
+   */
+  boolean hasRoomToResolve() {
+    return workspace.loadingTasks() + outbox.heldMessages() < 2 * limits.requests();
+  }
+
+  void begin(Ticket ticket) {
+    tickets++;
+    ticketBytes += Stored.bytesOf(ticket.part);
+  }
+
+  void finish(Ticket ticket) {
+    tickets--;
+    ticketBytes -= Stored.bytesOf(ticket.part);
+    workspace.leave(ticket);
+  }
+}

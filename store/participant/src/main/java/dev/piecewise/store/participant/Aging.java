@@ -1,0 +1,107 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts generations, and sweeps away the ids and deleted keys that have been kept long enough.
+ *
+ * <p>A generation is measured by a timer that each leader starts afresh. So neither a jump of the
+ * clock nor a change of leader can make one short.
+ */
+final class Aging {
+  private final Desk desk;
+  private final Settings.Retention retention;
+  private final int pageRows;
+
+  /** Where the sweep goes on, or null between sweeps. */
+  private Bytes sweepFrom;
+
+  Aging(Desk desk, Settings.Retention retention, int pageRows) {
+    this.desk = desk;
+    this.retention = retention;
+    this.pageRows = pageRows;
+  }
+
+  void beginGeneration(Context context) {
+    context.setTimer(Reminder.GROW_OLDER, retention.time().dividedBy(retention.generations()));
+  }
+
+  void growOlder(Context context) {
+    desk.keyspace.growOlder();
+    beginGeneration(context);
+    if (sweepFrom == null && desk.keyspace.judge().mayForget(0)) {
+      sweepFrom = RowKeys.EXPIRING_FROM;
+      askForPage(context);
+    }
+  }
+
+  void askForPage(Context context) {
+    context.send(
+        context.self(Table.REPLICA),
+        new Table.Scan(desk.reign, Question.SWEEP.id(), sweepFrom, RowKeys.EXPIRING_TO, pageRows));
+  }
+
+  /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */
+  Task.Expiry sift(List<Disk.Row> page, Context context) {
+    Judge judge = desk.keyspace.judge();
+    var old = new ArrayList<Bytes>();
+    for (Disk.Row row : page) {
+      if (row.value() instanceof Stored.Deletion(long since) && judge.mayForget(since)) {
+        old.add(RowKeys.data(RowKeys.keyIn(row.key())));
+      } else if (row.value() instanceof Stored.Recorded id && judge.mayForget(id.generation())) {
+        old.add(row.key());
+      }
+    }
+    sweepFrom = page.size() < pageRows ? null : page.getLast().key().concat(Bytes.of("\0"));
+    if (sweepFrom != null) {
+      // A sweep that finds mostly garbage has fallen behind, and hurries.
+      boolean behind = 2 * old.size() > page.size();
+      context.setTimer(Reminder.SWEEP, retention.pause().dividedBy(behind ? 16 : 1));
+    }
+    return new Task.Expiry(List.copyOf(old));
+  }
+
+  void expire(Task.Expiry expiry, Context context) {
+    for (Bytes row : expiry.rows()) {
+      switch (desk.workspace.get(row)) {
+        case Stored.Recorded id -> expireId(row, id, context);
+        case Stored.Data(Cell cell) -> expireDeletion(row, cell, context);
+        case null, default -> {}
+      }
+    }
+    desk.workspace.leave(expiry);
+  }
+
+  /**
+   * Forgetting an id expires every deadline up to its own. The clock guards against one that lies
+   * ahead, which a coordinator with a wrong clock may have let in.
+   */
+  private void expireId(Bytes row, Stored.Recorded id, Context context) {
+    long until = id.outcome().untilMillis();
+    if (desk.keyspace.judge().mayForget(id.generation())
+        && (until == Outcome.NO_DEADLINE || until < context.clockMillis())) {
+      context.mark("forgot an id");
+      desk.keyspace.forgetId(row, id.outcome());
+    }
+  }
+
+  /** An undecided attempt still has to write a version above this one, however old it is. */
+  private void expireDeletion(Bytes row, Cell cell, Context context) {
+    boolean forget = desk.keyspace.judge().mayForget(cell) && !desk.locks.isInUse(row);
+    if (forget) {
+      context.mark("forgot a deleted key");
+      desk.workspace.delete(row);
+    }
+    if (forget || cell.isPresent()) {
+      desk.outbox.delete(RowKeys.deletion(RowKeys.keyIn(row)));
+    }
+  }
+}

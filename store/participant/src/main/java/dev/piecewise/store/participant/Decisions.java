@@ -1,0 +1,167 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Fellow.Stance;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The attempts that hold keys here, until their coordinator or the other parts' votes decide them.
+ *
+ * <p>A decision follows from the votes, which are durable. So it is written without haste, and a
+ * leader that loses it just leaves its successor to find it out again.
+ */
+final class Decisions {
+  private final Desk desk;
+  private final Settings.Patience patience;
+  private final SortedMap<Attempt, Holder> holders = new TreeMap<>();
+
+  /** The seats below {@code seats} that nobody has. */
+  private final NavigableSet<Integer> freeSeats = new TreeSet<>();
+
+  private int seats;
+
+  private static final class Holder {
+    final Ticket ticket;
+    final Judge voter;
+    final int seat;
+
+    /** What the other parts have said, by slot. */
+    final Map<Integer, Stance> stances = new HashMap<>();
+
+    /** The gap between the last two askings, in patrols; 0 until the fellows are first asked. */
+    int gap;
+
+    int patrolsLeft;
+
+    Holder(Ticket ticket, Judge voter, int seat, int patrolsLeft) {
+      this.ticket = ticket;
+      this.voter = voter;
+      this.seat = seat;
+      this.patrolsLeft = patrolsLeft;
+    }
+  }
+
+  Decisions(Desk desk, Settings.Patience patience) {
+    this.desk = desk;
+    this.patience = patience;
+  }
+
+  Set<Attempt> undecided() {
+    return holders.keySet();
+  }
+
+  /** How many of the undecided attempts the fellow shards have been asked about. */
+  int inDoubt() {
+    return (int) holders.values().stream().filter(holder -> holder.gap > 0).count();
+  }
+
+  long oldestStamp() {
+    return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
+  }
+
+  /** Holds the keys of a ticket that was just voted on. */
+  void await(Ticket ticket) {
+    Judge voter = desk.keyspace.judge();
+    int seat = freeSeats.isEmpty() ? seats++ : freeSeats.removeFirst();
+    desk.outbox.put(
+        RowKeys.undecided(seat),
+        new Stored.Undecided(ticket.attempt, ticket.rank.age(), ticket.slots, ticket.part, voter));
+    hold(ticket, voter, seat);
+  }
+
+  /** Holds an earlier leader's keys again. Its decision has probably gone to that leader. */
+  void recover(Task.Recovery recovery, Context context) {
+    context.mark("recovered an undecided attempt");
+    for (; seats <= recovery.seat(); seats++) {
+      freeSeats.add(seats);
+    }
+    freeSeats.remove(recovery.seat());
+    askFellows(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
+  }
+
+  void decide(Attempt attempt, boolean commit, Context context) {
+    Holder holder = holders.remove(attempt);
+    if (holder == null) {
+      return;
+    }
+    if (commit) {
+      desk.keyspace.commit(holder.ticket.part, holder.voter);
+    }
+    desk.outbox.delete(RowKeys.undecided(holder.seat));
+    desk.outbox.endOfStep(context);
+    freeSeats.add(holder.seat);
+    while (freeSeats.remove(seats - 1)) {
+      seats--;
+    }
+    desk.locks.release(holder.ticket);
+    desk.admission.finish(holder.ticket);
+  }
+
+  /** A decline waits for all the votes just as a yes does, so that all were true together. */
+  void heard(Fellow.Resolved resolved, Context context) {
+    Attempt attempt = resolved.attempt();
+    Holder holder = holders.get(attempt);
+    if (holder == null) {
+      return;
+    }
+    holder.stances.put(resolved.slot(), resolved.stance());
+    if (resolved.stance() == Stance.NO || holder.stances.size() == holder.ticket.slots.size() - 1) {
+      Stance own = Stance.of(desk.workspace.vote(attempt).orElseThrow());
+      boolean commit = own == Stance.YES && holder.stances.values().stream().allMatch(own::equals);
+      context.mark(commit ? "resolved to commit" : "resolved to abort");
+      decide(attempt, commit, context);
+    }
+  }
+
+  /** Resolves a holder now, unless that has begun. */
+  void wound(Ticket ticket, Context context) {
+    Holder holder = holders.get(ticket.attempt);
+    if (holder.gap == 0) {
+      context.mark("wounded a younger holder");
+      askFellows(holder, context);
+    }
+  }
+
+  void patrol(Context context) {
+    for (Holder holder : holders.values()) {
+      if (--holder.patrolsLeft == 0) {
+        askFellows(holder, context);
+      }
+    }
+  }
+
+  private Holder hold(Ticket ticket, Judge voter, int seat) {
+    var holder = new Holder(ticket, voter, seat, patience.beforeResolving());
+    holders.put(ticket.attempt, holder);
+    desk.locks.hold(ticket, voter.generation());
+    return holder;
+  }
+
+  private void askFellows(Holder holder, Context context) {
+    holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
+    holder.patrolsLeft = holder.gap;
+    if (!desk.admission.hasRoomToResolve()) {
+      return;
+    }
+    Ticket ticket = holder.ticket;
+    for (int slot : ticket.slots) {
+      if (slot != ticket.part.slot() && !holder.stances.containsKey(slot)) {
+        var resolve = new Fellow.Resolve(ticket.attempt, slot, context.self(Fellow.SHARD));
+        ShardMap.Owner fellow = desk.map.ownerOf(slot);
+        for (int node : fellow.nodes()) {
+          desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Vote;
+
+/** The clients' keys and ids: what parts are judged by, and what committing them changes. */
+final class Keyspace {
+  private final Workspace workspace;
+  private final Outbox outbox;
+  private Judge judge;
+  private long keys;
+
+  Keyspace(Workspace workspace, Outbox outbox, int generationsKept) {
+    this.workspace = workspace;
+    this.outbox = outbox;
+    judge = Judge.first(generationsKept);
+  }
+
+  void recover(Stored.Generation generation) {
+    judge =
+        new Judge(generation.number(), judge.generationsKept(), generation.expiredBelowMillis());
+  }
+
+  void recover(Stored.Census census) {
+    keys = census.keys();
+  }
+
+  Judge judge() {
+    return judge;
+  }
+
+  long keys() {
+    return keys;
+  }
+
+  Vote vote(Part part) {
+    return judge.vote(part, workspace::cell, workspace::outcome);
+  }
+
+  /** Makes the writes of a part on which {@code voter} said yes. */
+  void commit(Part part, Judge voter) {
+    long keysBefore = keys;
+    voter.writes(part, workspace::cell).forEach(this::write);
+    if (keys != keysBefore) {
+      outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
+    }
+    if (part.claim().isPresent()) {
+      // Retention counts from now: the attempt may have been in doubt for long.
+      Part.Claim claim = part.claim().get();
+      workspace.put(RowKeys.id(claim.id()), new Stored.Recorded(claim.outcome(), judge.generation()));
+    }
+  }
+
+  void growOlder() {
+    change(judge.older());
+  }
+
+  void forgetId(Bytes row, Outcome outcome) {
+    workspace.delete(row);
+    change(judge.forgetting(outcome));
+  }
+
+  private void write(Bytes key, Cell cell) {
+    Bytes row = RowKeys.data(key);
+    keys += (cell.isPresent() ? 1 : 0) - (workspace.cellIn(row).isPresent() ? 1 : 0);
+    workspace.put(row, new Stored.Data(cell));
+    if (!cell.isPresent()) {
+      outbox.put(RowKeys.deletion(key), new Stored.Deletion(judge.generation()));
+    }
+  }
+
+  private void change(Judge next) {
+    if (!next.equals(judge)) {
+      judge = next;
+      outbox.put(
+          RowKeys.GENERATION, new Stored.Generation(next.generation(), next.expiredBelowMillis()));
+    }
+  }
+}

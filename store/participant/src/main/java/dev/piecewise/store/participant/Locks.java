@@ -1,0 +1,192 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Decides whose turn it is. A ticket gets all its rows at once or waits in all their queues.
+ *
+ * <p>Queues are ordered by age, so nobody starves. Deadlock across shards is broken by wound-wait
+ * (Rosenkrantz et al., 1978): a younger holder in an older ticket's way is resolved at once, which
+ * aborts it unless it has all its votes.
+ */
+final class Locks {
+  private final Workspace workspace;
+  private final int waitersPerKey;
+  private final Map<Bytes, Lock> locks = new HashMap<>();
+
+  /** The rows whose queues have to be looked at again. */
+  private final SequencedSet<Bytes> stirred = new LinkedHashSet<>();
+
+  Locks(Workspace workspace, int waitersPerKey) {
+    this.workspace = workspace;
+    this.waitersPerKey = waitersPerKey;
+  }
+
+  boolean isInUse(Bytes row) {
+    return locks.containsKey(row);
+  }
+
+  boolean mayGo(Ticket ticket, long generation) {
+    return mayGo(ticket, generation, null);
+  }
+
+  /** Returns false, and does nothing, if one of the queues is full. */
+  boolean enqueue(Ticket ticket) {
+    for (Need need : ticket.needs) {
+      if (isInUse(need.row()) && locks.get(need.row()).waiters.size() >= waitersPerKey) {
+        return false;
+      }
+    }
+    if (!ticket.spansShards()) {
+      ticket.rank = youngestHolder(ticket);
+    }
+    for (Need need : ticket.needs) {
+      lockOf(need).enqueue(new Lock.Party(ticket, need));
+      stirred.add(need.row());
+    }
+    return true;
+  }
+
+  void dequeue(Ticket ticket) {
+    ticket.needs.forEach(need -> remove(ticket, need, lockOf(need).waiters));
+  }
+
+  void hold(Ticket ticket, long generation) {
+    for (Need need : ticket.needs) {
+      Lock lock = lockOf(need);
+      lock.hold(new Lock.Party(ticket, need), cellOf(need), generation);
+      stir(need.row(), lock);
+    }
+  }
+
+  void release(Ticket ticket) {
+    ticket.needs.forEach(need -> remove(ticket, need, lockOf(need).holders));
+  }
+
+  /** Notes that a ticket changed its rows without holding them. */
+  void changed(Ticket ticket) {
+    for (Need need : ticket.needs) {
+      if (isInUse(need.row())) {
+        stir(need.row(), locks.get(need.row()));
+      }
+    }
+  }
+
+  /**
+   * Moves the queues on as far as they go.
+   *
+   * @param grant is given each waiter whose turn has come, and must dequeue it
+   * @param wound is given the holders that are in an older waiter's way
+   */
+  void advance(long generation, Consumer<Ticket> grant, Consumer<Ticket> wound) {
+    while (!stirred.isEmpty()) {
+      Lock lock = locks.get(stirred.removeFirst());
+      if (lock != null) {
+        grantTurns(lock, generation, grant);
+        youngerObstacles(lock, generation).forEach(wound);
+      }
+    }
+  }
+
+  /**
+   * When a key changes hands, everyone who can share it with the new holder comes along. Strict
+   * order would let readers and adders alternate one by one, at a commit round for each.
+   */
+  private void grantTurns(Lock lock, long generation, Consumer<Ticket> grant) {
+    Lock opened = null;
+    for (Lock.Party waiter : List.copyOf(lock.waiters)) {
+      if (mayGo(waiter.ticket(), generation, opened)) {
+        grant.accept(waiter.ticket());
+        opened = waiter.ticket().spansShards() ? lock : opened;
+      }
+    }
+  }
+
+  private List<Ticket> youngerObstacles(Lock lock, long generation) {
+    var obstacles = new ArrayList<Ticket>();
+    for (Lock.Party waiter : lock.waiters) {
+      if (!lock.admits(waiter.need(), cellOf(waiter.need()), generation)) {
+        for (Lock.Party holder : lock.holders) {
+          if (waiter.ticket().rank.isOlderThan(holder.ticket().rank)) {
+            obstacles.add(holder.ticket());
+          }
+        }
+        break; // The later waiters are younger, and would add nobody.
+      }
+    }
+    return obstacles;
+  }
+
+  private boolean mayGo(Ticket ticket, long generation, Lock opened) {
+    for (Need need : ticket.needs) {
+      Lock lock = locks.get(need.row());
+      if (lock == null) {
+        continue;
+      }
+      if (!lock.admits(need, cellOf(need), generation)) {
+        return false;
+      }
+      // A ticket that will hold nothing delays nobody, so it need not mind the queue.
+      if (ticket.spansShards() && lock != opened && delaysElder(ticket, need, lock, generation)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean delaysElder(Ticket ticket, Need need, Lock lock, long generation) {
+    for (Lock.Party waiter : lock.waiters) {
+      if (!waiter.ticket().rank.isOlderThan(ticket.rank)) {
+        return false;
+      }
+      boolean alike = waiter.need().mode() == need.mode() && need.mode() != Need.Mode.WRITE;
+      if (!alike || !lock.admits(waiter.need(), cellOf(need), generation)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The rank of a ticket within one shard. It wounds none of the holders that it finds, and lets
+   * pass whoever those could be waiting for elsewhere. So reads of hot keys cause no deadlocks.
+   */
+  private Ticket.Rank youngestHolder(Ticket ticket) {
+    Ticket.Rank youngest = Ticket.Rank.OLDEST;
+    for (Need need : ticket.needs) {
+      for (Lock.Party holder : lockOf(need).holders) {
+        youngest = youngest.isOlderThan(holder.ticket().rank) ? holder.ticket().rank : youngest;
+      }
+    }
+    return youngest;
+  }
+
+  private void remove(Ticket ticket, Need need, List<Lock.Party> parties) {
+    parties.removeIf(party -> party.ticket() == ticket);
+    stir(need.row(), locks.get(need.row()));
+  }
+
+  private void stir(Bytes row, Lock lock) {
+    if (lock.isIdle()) {
+      locks.remove(row);
+    } else if (!lock.waiters.isEmpty()) {
+      stirred.add(row);
+    }
+  }
+
+  private Lock lockOf(Need need) {
+    return locks.computeIfAbsent(need.row(), _ -> new Lock());
+  }
+
+  private Cell cellOf(Need need) {
+    return workspace.cellIn(need.row());
+  }
+}

@@ -1,0 +1,163 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A reign's writes, and the messages that wait for them. A leader may be deposed without knowing
+ * it, and then its last writes never happened. So nothing leaves until all the writes before it are
+ * committed, and no answer about the present leaves until the reign is known to have lasted.
+ */
+final class Outbox {
+  private final long reign;
+  private final int batchBytes;
+  private final Deque<Round> sent = new ArrayDeque<>();
+  private Round open = new Round();
+  private long writesSent;
+  private long writesDone;
+  private long confirmsSent;
+  private long confirmsDone;
+  private int letters;
+  private long bytes;
+
+  private record Letter<M>(Ref<M> to, M message) {
+    void send(Context context) {
+      context.send(to, message);
+    }
+  }
+
+  /** One trip to the table, with what is sent after it. */
+  private static final class Round {
+    /** Only the last change to each row: a hot key is written once for many attempts. */
+    final Map<Bytes, Disk.Change> changes = new LinkedHashMap<>();
+
+    final List<Letter<?>> letters = new ArrayList<>();
+    boolean needsProof;
+    long bytes;
+    long write;
+    long confirm;
+  }
+
+  Outbox(long reign, int batchBytes) {
+    this.reign = reign;
+    this.batchBytes = batchBytes;
+  }
+
+  void put(Bytes row, Stored value) {
+    change(row, new Disk.Put(row, value), value.approximateBytes());
+  }
+
+  void delete(Bytes row) {
+    change(row, new Disk.Delete(row), 0);
+  }
+
+  /** Deletes a range of rows, which must never be written again. */
+  void deleteRange(Bytes from, Bytes to) {
+    change(to, new Disk.DeleteRange(from, to), 0);
+  }
+
+  /** The number of the write that takes the changes made now. */
+  long nextWrite() {
+    return writesSent + 1;
+  }
+
+  /** For a message that is true for ever once the changes so far are committed, such as a vote. */
+  <M> void sendOnceDurable(Ref<M> to, M message) {
+    open.letters.add(new Letter<>(to, message));
+    letters++;
+  }
+
+  /** For a message that tells how things are now, which a deposed leader cannot know. */
+  <M> void sendOnceConfirmed(Ref<M> to, M message) {
+    open.needsProof = true;
+    sendOnceDurable(to, message);
+  }
+
+  /** Whether someone waits for the next round. Changes alone can wait for company. */
+  boolean isUrgent() {
+    return !open.letters.isEmpty();
+  }
+
+  boolean hasUnsentChanges() {
+    return !open.changes.isEmpty();
+  }
+
+  int heldMessages() {
+    return letters;
+  }
+
+  long heldBytes() {
+    return bytes;
+  }
+
+  /** Marks a point where a write may end: changes between two such points land together. */
+  void endOfStep(Context context) {
+    if (open.bytes >= batchBytes) {
+      flush(context);
+    }
+  }
+
+  void flush(Context context) {
+    Ref<Table.Request> table = context.self(Table.REPLICA);
+    if (hasUnsentChanges()) {
+      // A committed write proves the reign just as well as a confirmation.
+      context.send(table, new Table.Write(reign, ++writesSent, List.copyOf(open.changes.values())));
+      open.write = writesSent;
+    } else if (open.needsProof) {
+      context.send(table, new Table.Confirm(reign, ++confirmsSent));
+      open.confirm = confirmsSent;
+    }
+    sent.add(open);
+    open = new Round();
+    release(context);
+  }
+
+  /** Returns the rows of the write that is now committed. */
+  Collection<Bytes> written(long number, Context context) {
+    Require.ofSender(number == writesDone + 1, "writes are acknowledged in order");
+    writesDone = number;
+    for (Round round : sent) {
+      if (round.write == number) {
+        release(context);
+        return round.changes.keySet();
+      }
+    }
+    throw new UnexpectedInput("only writes that were sent are acknowledged");
+  }
+
+  void confirmed(long number, Context context) {
+    confirmsDone = Math.max(confirmsDone, number);
+    release(context);
+  }
+
+  private void change(Bytes row, Disk.Change change, int valueBytes) {
+    open.changes.put(row, change);
+    open.bytes += row.length() + valueBytes;
+    bytes += row.length() + valueBytes;
+  }
+
+  private void release(Context context) {
+    while (!sent.isEmpty() && isDone(sent.getFirst())) {
+      Round round = sent.removeFirst();
+      round.letters.forEach(letter -> letter.send(context));
+      letters -= round.letters.size();
+      bytes -= round.bytes;
+    }
+  }
+
+  private boolean isDone(Round round) {
+    return round.write <= writesDone && round.confirm <= confirmsDone;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One replica of a shard. While its table leads it runs a {@link Reign}; otherwise it only tells
+ * clients where to go. It has no disk of its own.
+ */
+public final class Participant implements Machine<Object> {
+  /** What a participant serves, the main interface first. */
+  public static final List<Interface<?>> INTERFACES =
+      List.of(Shard.REPLICA, Fellow.SHARD, Table.CLIENT);
+
+  /** The types that a participant puts in its table. */
+  public static final List<Class<?>> STORED = List.of(Stored.class);
+
+  /**
+   * For operators.
+   *
+   * @param serving whether this replica leads, and has rebuilt its locks
+   * @param undecided the attempts that hold keys here; most are a few milliseconds old
+   * @param inDoubt those of them about which the other shards have had to be asked
+   */
+  public record Status(boolean serving, int undecided, int inDoubt) {}
+
+  private final ShardMap map;
+  private final int shard;
+  private final Settings settings;
+
+  /** Those who asked something since the last news of a leader, and will be told the next. */
+  private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
+
+  /** What came while the reign was not yet serving. */
+  private final Deque<Object> early = new ArrayDeque<>();
+
+  private int leader = Shard.NO_LEADER;
+
+  /** Null while following. */
+  private Reign reign;
+
+  public Participant(ShardMap map, int shard, Settings settings) {
+    this.map = map;
+    this.shard = shard;
+    this.settings = settings;
+  }
+
+  /** The rows of a table whose shard starts out with these keys. An empty table has none. */
+  public static SortedMap<Bytes, Stored> rowsOf(Map<Bytes, Cell> cells) {
+    var rows = new TreeMap<Bytes, Stored>();
+    cells.forEach((key, cell) -> rows.put(RowKeys.data(key), new Stored.Data(cell)));
+    long keys = cells.values().stream().filter(Cell::isPresent).count();
+    rows.put(RowKeys.CENSUS, new Stored.Census(keys));
+    return rows;
+  }
+
+  public Status status() {
+    return reign == null ? new Status(false, 0, 0) : reign.status();
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    if (message instanceof Table.Reply reply) {
+      hearTable(reply, context);
+      return;
+    }
+    Optional<Ref<Shard.Reply>> client = clientOf(message);
+    if (client.isPresent() && clients.size() < settings.limits().clientsAdvised()) {
+      clients.add(client.get());
+    }
+    if (reign == null) {
+      client.ifPresent(it -> advise(it, context));
+    } else if (reign.isServing()) {
+      serve(message, context);
+    } else if (early.size() < settings.limits().requests()) {
+      early.add(message);
+    }
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    reign.remind((Reminder) reminder, context);
+  }
+
+  private void hearTable(Table.Reply reply, Context context) {
+    switch (reply) {
+      case Table.Lead(long number) -> {
+        changeLeader(context.self().node(), context);
+        reign = new Reign(new Desk(map, shard, number, settings), settings);
+        reign.begin(context);
+      }
+      case Table.Follow(int node) ->
+          changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
+      case Table.Written written -> reign.written(written.number(), context);
+      case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
+      case Table.Rows rows -> {
+        reign.found(Question.withId(rows.id()), rows.rows(), context);
+        while (reign.isServing() && !early.isEmpty()) {
+          serve(early.removeFirst(), context);
+        }
+      }
+    }
+  }
+
+  private void serve(Object message, Context context) {
+    switch (message) {
+      case Shard.Request request -> reign.take(request, context);
+      case Fellow.Message fromFellow -> reign.take(fromFellow, context);
+      default -> throw new UnexpectedInput("a participant is sent only its own messages");
+    }
+  }
+
+  /** Whatever was under way is dropped, so its clients are told to ask again. */
+  private void changeLeader(int node, Context context) {
+    if (reign != null) {
+      reign = null;
+      early.clear();
+      List.of(Reminder.values()).forEach(context::cancel);
+    }
+    leader = node;
+    clients.forEach(client -> advise(client, context));
+    if (leader != Shard.NO_LEADER) {
+      clients.clear();
+    }
+  }
+
+  private void advise(Ref<Shard.Reply> client, Context context) {
+    context.send(client, new Shard.Leader(shard, context.self().node(), leader));
+  }
+
+  private static Optional<Ref<Shard.Reply>> clientOf(Object message) {
+    return Optional.ofNullable(
+        switch (message) {
+          case Shard.Prepare prepare -> prepare.client();
+          case Shard.Withdraw withdraw -> withdraw.client();
+          case Shard.Read read -> read.client();
+          case Shard.Scan scan -> scan.client();
+          case Shard.Count count -> count.client();
+          case Shard.Probe probe -> probe.client();
+          default -> null;
+        });
+  }
+}

@@ -1,0 +1,22 @@
+package dev.piecewise.store.participant;
+
+/**
+ * Why the table was asked for rows. It answers in order, so this is all that a query's id need say.
+ */
+enum Question {
+  SUMMARY,
+  UNDECIDED,
+  LOAD,
+  SCAN,
+  SWEEP;
+
+  private static final Question[] BY_ID = values();
+
+  static Question withId(long id) {
+    return BY_ID[(int) id];
+  }
+
+  long id() {
+    return ordinal();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.piecewise.store.participant;
+
+/** A leader's timers. All are cancelled when its reign ends. */
+enum Reminder {
+  SEND_BATCHES,
+  PATROL,
+  FORGET_VOTES,
+  GROW_OLDER,
+  SWEEP
+}

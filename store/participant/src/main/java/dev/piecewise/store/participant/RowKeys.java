@@ -1,0 +1,95 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import java.nio.ByteBuffer;
+
+/**
+ * Where each {@link Stored} value lives in the table. What belongs to a slot is keyed by the slot
+ * first, so a range of slots is a few ranges of rows.
+ *
+ * <pre>
+ * d cursor key     Data          (a cursor is the slot, then a hash of the key)
+ * e cursor key     Deletion
+ * f cursor id      Recorded
+ * s name           Watermarks, Generation and Census
+ * u seat           Undecided
+ * v stamp attempt  Cast
+ * </pre>
+ */
+final class RowKeys {
+  static final Bytes WATERMARKS = Bytes.of("sw");
+  static final Bytes GENERATION = Bytes.of("sg");
+  static final Bytes CENSUS = Bytes.of("sc");
+
+  /** The range of rows that expire with age: deletions, then ids. */
+  static final Bytes EXPIRING_FROM = Bytes.of("e");
+
+  static final Bytes EXPIRING_TO = Bytes.of("g");
+  static final Bytes UNDECIDED_FROM = Bytes.of("u");
+  static final Bytes UNDECIDED_TO = Bytes.of("v");
+
+  private static final byte DATA = 'd';
+  private static final byte DELETION = 'e';
+  private static final byte ID = 'f';
+  private static final byte UNDECIDED = 'u';
+  private static final byte VOTE = 'v';
+  private static final int PLACE_BYTES = 1 + Short.BYTES + Integer.BYTES;
+
+  private RowKeys() {}
+
+  static Bytes data(Bytes key) {
+    return placed(DATA, Cursors.of(key), key);
+  }
+
+  /** Just before the data with this cursor. */
+  static Bytes dataFrom(long cursor) {
+    return placed(DATA, cursor, Bytes.EMPTY);
+  }
+
+  static Bytes deletion(Bytes key) {
+    return placed(DELETION, Cursors.of(key), key);
+  }
+
+  static Bytes id(Bytes id) {
+    return placed(ID, Cursors.of(id), id);
+  }
+
+  /** The client's key or id in a row of data, a deletion or an id. */
+  static Bytes keyIn(Bytes row) {
+    return row.slice(PLACE_BYTES, row.length());
+  }
+
+  static int slotIn(Bytes row) {
+    return (row.at(1) << Byte.SIZE) | row.at(2);
+  }
+
+  /**
+   * Undecided attempts reuse a few numbered seats. Under keys of their own they would leave a trail
+   * of deleted rows for a new leader's scan to wade through.
+   */
+  static Bytes undecided(int seat) {
+    return Bytes.wrap(ByteBuffer.allocate(1 + Integer.BYTES).put(UNDECIDED).putInt(seat).array());
+  }
+
+  static int seatIn(Bytes row) {
+    return ByteBuffer.wrap(row.unwrap()).getInt(1);
+  }
+
+  static Bytes vote(Attempt attempt) {
+    ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attempt.stamp());
+    return Bytes.wrap(row.putLong(attempt.origin()).putLong(attempt.number()).array());
+  }
+
+  /** Just before the votes with this stamp. */
+  static Bytes votesFrom(long stamp) {
+    return Bytes.wrap(ByteBuffer.allocate(1 + Long.BYTES).put(VOTE).putLong(stamp).array());
+  }
+
+  private static Bytes placed(byte kind, long cursor, Bytes key) {
+    ByteBuffer row = ByteBuffer.allocate(PLACE_BYTES + key.length()).put(kind);
+    row.putShort((short) Cursors.slotOf(cursor)).putInt((int) cursor);
+    return Bytes.wrap(row.put(key.unwrap()).array());
+  }
+}

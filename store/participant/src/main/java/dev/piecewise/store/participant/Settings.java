@@ -1,0 +1,63 @@
+package dev.piecewise.store.participant;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * How a participant paces and bounds its work. Only the retention of ids is a promise to clients;
+ * no answer is wrong under any other choice.
+ *
+ * @param forgettingPeriod a vote is kept for two or three of these, and a coordinator's clock may
+ *     lag by one before its attempts are refused
+ * @param retention empty to keep ids, and the traces of deleted keys, for ever
+ */
+public record Settings(
+    Limits limits, Patience patience, Duration forgettingPeriod, Optional<Retention> retention) {
+  /**
+   * The bounds on every queue.
+   *
+   * @param requests the most that may be loading, waiting, undecided or waiting for the table
+   * @param requestBytes the same for the values in them
+   * @param waitersPerKey keeps one contended key from using up the shard's {@code requests}
+   * @param batchBytes a write is sent as soon as it is this large
+   * @param pageRows the most rows that a scan takes from the table at once
+   * @param clientsAdvised how many recent clients are told when the leader changes
+   */
+  public record Limits(
+      int requests,
+      long requestBytes,
+      int waitersPerKey,
+      int batchBytes,
+      int pageRows,
+      int clientsAdvised) {}
+
+  /**
+   * How long things may stall, counted in patrols.
+   *
+   * @param beforeResolving until the fellow shards are asked about an undecided attempt
+   * @param betweenResolves the longest gap between two askings, which doubles up to this
+   * @param beforeRefusing until a request that waits for its keys is refused
+   */
+  public record Patience(
+      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
+
+  /**
+   * How long ids are kept, in elapsed time.
+   *
+   * @param generations the steps in which that time is counted; an id may be kept for one more
+   * @param pause between two pages of the sweep that follows each step
+   */
+  public record Retention(Duration time, int generations, Duration pause) {}
+
+  public static Settings production(Duration retention) {
+    return new Settings(
+        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096),
+        new Patience(Duration.ofMillis(25), 2, 16, 20),
+        Duration.ofSeconds(30),
+        Optional.of(new Retention(retention, 4, Duration.ofMillis(100))));
+  }
+
+  int generationsKept() {
+    return retention.map(Retention::generations).orElse(0);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/** The values that a participant keeps in its table. {@link RowKeys} says where. */
+public sealed interface Stored extends Table.Sized {
+  /** A guess at the size of whatever has no size of its own. */
+  int OVERHEAD_BYTES = 32;
+
+  @Override
+  default int approximateBytes() {
+    return OVERHEAD_BYTES;
+  }
+
+  /** A key's value and version. A deleted key keeps its version for a while, for watches. */
+  record Data(Cell cell) implements Stored {
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + cell.value().orElse(Bytes.EMPTY).length();
+    }
+  }
+
+  /** Leads the sweep to a deleted key, so that it need not read all the data. */
+  record Deletion(long generation) implements Stored {}
+
+  /** A client's id, and the generation in which it got its outcome. */
+  record Recorded(Outcome outcome, long generation) implements Stored {}
+
+  /** A vote, with its results, so that any later leader can repeat it. */
+  record Cast(Vote vote) implements Stored {
+    @Override
+    public int approximateBytes() {
+      int bytes = OVERHEAD_BYTES;
+      if (vote instanceof Vote.Yes(List<Result> results)) {
+        for (Result result : results) {
+          bytes += result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
+        }
+      }
+      return bytes;
+    }
+  }
+
+  /**
+   * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from these.
+   *
+   * @param judge the one that voted
+   */
+  record Undecided(Attempt attempt, Age age, List<Integer> slots, Part part, Judge judge)
+      implements Stored {
+    @Override
+    public int approximateBytes() {
+      return bytesOf(part);
+    }
+  }
+
+  /**
+   * Where the votes stand, by their attempts' stamps. Each of these only rises.
+   *
+   * @param forgottenBelow votes below this are deleted
+   * @param sealedBelow no vote below this is cast any more
+   * @param votedBelow above every vote
+   */
+  record Watermarks(long forgottenBelow, long sealedBelow, long votedBelow) implements Stored {}
+
+  /** See {@link Judge}. */
+  record Generation(long number, long expiredBelowMillis) implements Stored {}
+
+  /** How many keys have a value. */
+  record Census(long keys) implements Stored {}
+
+  /** About how much memory a part takes. */
+  static int bytesOf(Part part) {
+    int bytes = OVERHEAD_BYTES;
+    for (Op op : part.ops()) {
+      Bytes operand =
+          switch (op) {
+            case Op.Set set -> set.value();
+            case Op.SetIfAbsent set -> set.value();
+            case Op.SetIfPresent set -> set.value();
+            case Op.Append append -> append.tail();
+            case Op.IfEquals test -> test.value();
+            default -> Bytes.EMPTY;
+          };
+      bytes += OVERHEAD_BYTES + op.key().length() + operand.length();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Scans and counts. They take no locks, but each waits for the attempts that were undecided when it
+ * came: those may have been acknowledged, and then their keys must show.
+ */
+final class Surveys {
+  /** Surveys are rare and heavy, so they have a small bound of their own. */
+  private static final int MOST_AT_ONCE = 64;
+
+  private final Desk desk;
+  private final Decisions decisions;
+  private final int pageRows;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Page> scanning = new ArrayDeque<>();
+
+  private record Page(Shard.Scan scan, int rows) {}
+
+  private static final class Waiting {
+    final Shard.Request request;
+    final Deque<Attempt> awaited;
+
+    Waiting(Shard.Request request, Deque<Attempt> awaited) {
+      this.request = request;
+      this.awaited = awaited;
+    }
+  }
+
+  Surveys(Desk desk, Decisions decisions, int pageRows) {
+    this.desk = desk;
+    this.decisions = decisions;
+    this.pageRows = pageRows;
+  }
+
+  boolean hasRoom() {
+    return waiting.size() + scanning.size() < MOST_AT_ONCE;
+  }
+
+  /** Takes a scan or a count. */
+  void add(Shard.Request request) {
+    if (waiting.stream().noneMatch(earlier -> earlier.request.equals(request))) {
+      waiting.add(new Waiting(request, new ArrayDeque<>(decisions.undecided())));
+    }
+  }
+
+  /** Starts those that need wait no longer. None is ready before an earlier one. */
+  void advance(Context context) {
+    while (!waiting.isEmpty() && isReady(waiting.getFirst())) {
+      Shard.Request request = waiting.removeFirst().request;
+      if (request instanceof Shard.Scan scan) {
+        ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
+      } else if (request instanceof Shard.Count(Attempt attempt, var client)) {
+        desk.outbox.sendOnceConfirmed(client, new Shard.Counted(attempt, desk.keyspace.keys()));
+      }
+    }
+  }
+
+  /** The row after the page, if there is one, says where the next page begins. */
+  void scanned(List<Disk.Row> rows, Context context) {
+    Page page = scanning.removeFirst();
+    Shard.Scan scan = page.scan();
+    long next = rows.size() > page.rows() ? Cursors.of(keyIn(rows.getLast())) : endOf(scan);
+    if (next == scan.cursor()) {
+      // More keys share one cursor than fit a page, and a page cannot end among them.
+      ask(new Page(scan, 2 * page.rows()), context);
+      return;
+    }
+    var keys = new ArrayList<Bytes>();
+    for (Disk.Row row : rows) {
+      if (((Stored.Data) row.value()).cell().isPresent() && Cursors.of(keyIn(row)) < next) {
+        keys.add(keyIn(row));
+      }
+    }
+    desk.outbox.sendOnceConfirmed(scan.client(), new Shard.Keys(scan.attempt(), keys, next));
+  }
+
+  private boolean isReady(Waiting survey) {
+    while (!survey.awaited.isEmpty() && !decisions.undecided().contains(survey.awaited.peek())) {
+      survey.awaited.removeFirst();
+    }
+    return survey.awaited.isEmpty();
+  }
+
+  /** The table shows only committed writes, so it is asked once they all are. */
+  private void ask(Page page, Context context) {
+    scanning.add(page);
+    Bytes from = RowKeys.dataFrom(page.scan().cursor());
+    Bytes to = RowKeys.dataFrom(endOf(page.scan()));
+    desk.outbox.sendOnceDurable(
+        context.self(Table.REPLICA),
+        new Table.Scan(desk.reign, Question.SCAN.id(), from, to, page.rows() + 1));
+  }
+
+  private long endOf(Shard.Scan scan) {
+    return Cursors.startOf(desk.map.rangeOf(Cursors.slotOf(scan.cursor())).last() + 1);
+  }
+
+  private static Bytes keyIn(Disk.Row row) {
+    return RowKeys.keyIn(row.key());
+  }
+}

@@ -1,0 +1,30 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Attempt;
+import java.util.List;
+
+/** Work that needs some rows in the {@link Workspace} before it can run. */
+sealed interface Task permits Ticket, Task.Challenge, Task.Recovery, Task.Expiry {
+  List<Bytes> rows();
+
+  /** A coordinator or a fellow shard wants a vote, even if it has to be a refusal. */
+  record Challenge(Attempt attempt, int slot, Ref<?> asker) implements Task {
+    @Override
+    public List<Bytes> rows() {
+      return List.of(RowKeys.vote(attempt));
+    }
+  }
+
+  /** An attempt that an earlier leader left undecided takes its locks again. */
+  record Recovery(Ticket ticket, Stored.Undecided undecided, int seat) implements Task {
+    @Override
+    public List<Bytes> rows() {
+      return ticket.rows();
+    }
+  }
+
+  /** The sweep found these ids and deleted keys old enough to forget. */
+  record Expiry(List<Bytes> rows) implements Task {}
+}

@@ -1,0 +1,88 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
+final class Ticket implements Task {
+  /** A place in the queues, which is the same on every shard. */
+  record Rank(Age age, Attempt attempt) implements Comparable<Rank> {
+    static final Rank OLDEST = new Rank(new Age(Long.MIN_VALUE, 0), new Attempt(0, 0, 0));
+
+    @Override
+    public int compareTo(Rank other) {
+      int byAge = age.compareTo(other.age);
+      return byAge != 0 ? byAge : attempt.compareTo(other.attempt);
+    }
+
+    boolean isOlderThan(Rank other) {
+      return compareTo(other) < 0;
+    }
+  }
+
+  final Attempt attempt;
+  final Part part;
+
+  /** The slots of all the attempt's parts; none for a read. */
+  final List<Integer> slots;
+
+  /** Null if an earlier leader voted. */
+  final Ref<Shard.Reply> client;
+
+  final List<Need> needs;
+  private final List<Bytes> rows;
+  Rank rank;
+
+  /** How many patrols have found it waiting. */
+  int patrols;
+
+  private Ticket(
+      Attempt attempt, Rank rank, List<Integer> slots, Part part, Ref<Shard.Reply> client) {
+    this.attempt = attempt;
+    this.rank = rank;
+    this.slots = slots;
+    this.part = part;
+    this.client = client;
+    needs = Need.of(part, !isRead());
+    var all = new ArrayList<Bytes>(needs.size() + 1);
+    needs.forEach(need -> all.add(need.row()));
+    if (!isRead()) {
+      all.add(RowKeys.vote(attempt));
+    }
+    rows = List.copyOf(all);
+  }
+
+  static Ticket of(Shard.Prepare prepare) {
+    var rank = new Rank(prepare.age(), prepare.attempt());
+    return new Ticket(prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
+  }
+
+  static Ticket of(Shard.Read read) {
+    return new Ticket(read.attempt(), Rank.OLDEST, List.of(), read.part(), read.client());
+  }
+
+  static Ticket of(Stored.Undecided undecided) {
+    var rank = new Rank(undecided.age(), undecided.attempt());
+    return new Ticket(undecided.attempt(), rank, undecided.slots(), undecided.part(), null);
+  }
+
+  boolean isRead() {
+    return slots.isEmpty();
+  }
+
+  /** Only such a ticket holds its keys. Any other is done the moment that it gets them. */
+  boolean spansShards() {
+    return slots.size() > 1;
+  }
+
+  @Override
+  public List<Bytes> rows() {
+    return rows;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
+final class Voting {
+  private final Workspace workspace;
+  private final Outbox outbox;
+  private final Keyspace keyspace;
+  private final Locks locks;
+  private final Decisions decisions;
+  private final Forgetting forgetting;
+  private final Admission admission;
+  private final int patrolsBeforeRefusing;
+  private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
+
+  Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings.Patience patience) {
+    workspace = desk.workspace;
+    outbox = desk.outbox;
+    keyspace = desk.keyspace;
+    locks = desk.locks;
+    admission = desk.admission;
+    this.decisions = decisions;
+    this.forgetting = forgetting;
+    patrolsBeforeRefusing = patience.beforeRefusing();
+  }
+
+  boolean hasWaiters() {
+    return !waiting.isEmpty();
+  }
+
+  void consider(Ticket ticket, Context context) {
+    if (waiting.containsKey(ticket.attempt) || answeredFromRecord(ticket, context)) {
+      admission.finish(ticket);
+    } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
+      vote(ticket, context);
+    } else if (locks.enqueue(ticket)) {
+      context.mark("waited for keys");
+      waiting.put(ticket.attempt, ticket);
+    } else {
+      refuse(ticket, Vote.Refused.BUSY, context);
+    }
+  }
+
+  /** Tells the vote on an attempt, after refusing it if there was none. */
+  void challenge(Task.Challenge challenge, Context context) {
+    Attempt attempt = challenge.attempt();
+    if (waiting.containsKey(attempt)) {
+      context.mark("refused a waiter on request");
+      refuse(stopWaiting(attempt), Vote.Refused.CONFLICT, context);
+    } else if (workspace.vote(attempt).isEmpty() && !forgetting.isSealed(attempt)) {
+      context.mark("refused an attempt unseen");
+      cast(attempt, Vote.Refused.CONFLICT);
+    }
+    tell(attempt, challenge.slot(), challenge.asker(), context);
+    workspace.leave(challenge);
+  }
+
+  /** An attempt that is decided has no more use for a vote. */
+  void abandon(Attempt attempt) {
+    if (waiting.containsKey(attempt)) {
+      admission.finish(stopWaiting(attempt));
+    }
+  }
+
+  /** Lets every waiter go whose turn has come. */
+  void advance(Context context) {
+    locks.advance(
+        keyspace.judge().generation(),
+        ticket -> grant(stopWaiting(ticket.attempt), context),
+        holder -> decisions.wound(holder, context));
+  }
+
+  void patrol(Context context) {
+    for (Ticket ticket : List.copyOf(waiting.values())) {
+      if (++ticket.patrols >= patrolsBeforeRefusing) {
+        refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
+      }
+    }
+  }
+
+  private void grant(Ticket ticket, Context context) {
+    // The seal may have passed it while it waited.
+    if (answeredFromRecord(ticket, context)) {
+      admission.finish(ticket);
+    } else {
+      vote(ticket, context);
+    }
+  }
+
+  private void vote(Ticket ticket, Context context) {
+    Vote vote = keyspace.vote(ticket.part);
+    if (ticket.isRead()) {
+      outbox.sendOnceConfirmed(ticket.client, voted(ticket, vote));
+      admission.finish(ticket);
+      return;
+    }
+    cast(ticket.attempt, vote);
+    outbox.sendOnceDurable(ticket.client, voted(ticket, vote));
+    if (ticket.spansShards() && !(vote instanceof Vote.No)) {
+      decisions.await(ticket);
+    } else {
+      if (vote instanceof Vote.Yes) {
+        keyspace.commit(ticket.part, keyspace.judge());
+        locks.changed(ticket);
+      }
+      admission.finish(ticket);
+    }
+    outbox.endOfStep(context);
+  }
+
+  private void refuse(Ticket ticket, Vote.Refused refusal, Context context) {
+    if (!answeredFromRecord(ticket, context)) {
+      context.mark(refusal == Vote.Refused.BUSY ? "refused as busy" : "refused as conflicting");
+      if (!ticket.isRead()) {
+        cast(ticket.attempt, refusal);
+      }
+      outbox.sendOnceDurable(ticket.client, voted(ticket, refusal));
+    }
+    admission.finish(ticket);
+  }
+
+  private void cast(Attempt attempt, Vote vote) {
+    workspace.put(RowKeys.vote(attempt), new Stored.Cast(vote));
+    forgetting.voted(attempt);
+  }
+
+  /** Answers a prepare that has its vote already, or can never have one. */
+  private boolean answeredFromRecord(Ticket ticket, Context context) {
+    Attempt attempt = ticket.attempt;
+    if (ticket.isRead() || (workspace.vote(attempt).isEmpty() && !forgetting.isSealed(attempt))) {
+      return false;
+    }
+    context.mark("answered from the record");
+    tell(attempt, ticket.part.slot(), ticket.client, context);
+    return true;
+  }
+
+  /** The seal is a refusal of every attempt below it that has no vote. */
+  private void tell(Attempt attempt, int slot, Ref<?> asker, Context context) {
+    Optional<Vote> vote =
+        forgetting.isForgotten(attempt)
+            ? Optional.empty()
+            : Optional.of(workspace.vote(attempt).orElse(Vote.Refused.CONFLICT));
+    if (asker.face().equals(Fellow.SHARD)) {
+      vote.map(it -> new Fellow.Resolved(attempt, slot, Fellow.Stance.of(it)))
+          .ifPresent(resolved -> outbox.sendOnceDurable(asker.as(Fellow.SHARD), resolved));
+      return;
+    }
+    Ref<Shard.Reply> client = asker.as(Shard.CLIENT);
+    if (forgetting.isSealed(attempt)) {
+      outbox.sendOnceDurable(client, new Shard.Sealed(forgetting.sealedBelow()));
+    }
+    if (vote.isPresent()) {
+      outbox.sendOnceDurable(client, new Shard.Voted(attempt, slot, vote.get()));
+    } else {
+      context.mark("asked about a forgotten attempt");
+      outbox.sendOnceDurable(client, new Shard.Forgotten(attempt, slot));
+    }
+  }
+
+  private Ticket stopWaiting(Attempt attempt) {
+    Ticket ticket = waiting.remove(attempt);
+    locks.dequeue(ticket);
+    return ticket;
+  }
+
+  private static Shard.Voted voted(Ticket ticket, Vote vote) {
+    return new Shard.Voted(ticket.attempt, ticket.part.slot(), vote);
+  }
+}

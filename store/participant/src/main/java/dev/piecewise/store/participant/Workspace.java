@@ -1,0 +1,172 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The rows that a leader is working on, as they will be once its writes are committed. A row stays
+ * while a task uses it or the table has yet to show its last change, and no longer.
+ */
+final class Workspace {
+  private final long reign;
+  private final Outbox outbox;
+  private final Map<Bytes, Row> rows = new HashMap<>();
+  private final Deque<Load> asked = new ArrayDeque<>();
+  private Load open = new Load();
+  private int loadingTasks;
+
+  private static final class Row {
+    /** Null if the table has no such row. */
+    Stored value;
+
+    boolean loaded;
+    int users;
+
+    /** The write that carries the last change, or 0 once it is committed. */
+    long write;
+  }
+
+  /** One read of the table, and the tasks that are ready after it. */
+  private static final class Load {
+    final List<Bytes> rows = new ArrayList<>();
+    final List<Task> tasks = new ArrayList<>();
+  }
+
+  Workspace(long reign, Outbox outbox) {
+    this.reign = reign;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Keeps a task's rows here until it {@link #leave leaves}. Returns whether they are all here now;
+   * if not, the task comes back from {@link #loaded}.
+   */
+  boolean enter(Task task) {
+    boolean ready = true;
+    for (Bytes key : task.rows()) {
+      Row row = rows.get(key);
+      if (row == null) {
+        row = new Row();
+        rows.put(key, row);
+        open.rows.add(key);
+      }
+      row.users++;
+      ready &= row.loaded;
+    }
+    if (!ready) {
+      (open.rows.isEmpty() ? asked.getLast() : open).tasks.add(task);
+      loadingTasks++;
+    }
+    return ready;
+  }
+
+  void leave(Task task) {
+    for (Bytes key : task.rows()) {
+      Row row = rows.get(key);
+      row.users--;
+      evictIfIdle(key, row);
+    }
+  }
+
+  boolean hasRowsToLoad() {
+    return !open.rows.isEmpty();
+  }
+
+  int loadingTasks() {
+    return loadingTasks;
+  }
+
+  void askTable(Context context) {
+    context.send(context.self(Table.REPLICA), new Table.Read(reign, Question.LOAD.id(), open.rows));
+    asked.add(open);
+    open = new Load();
+  }
+
+  /** Takes the answer to the oldest read, and returns the tasks that are now ready. */
+  List<Task> loaded(List<Disk.Row> found) {
+    Load load = asked.removeFirst();
+    load.rows.forEach(key -> rows.get(key).loaded = true);
+    found.forEach(row -> rows.get(row.key()).value = (Stored) row.value());
+    loadingTasks -= load.tasks.size();
+    return load.tasks;
+  }
+
+  /** From now on the table itself shows what this write did to these rows. */
+  void written(long write, Collection<Bytes> keys) {
+    for (Bytes key : keys) {
+      Row row = rows.get(key);
+      if (row != null && row.write == write) {
+        row.write = 0;
+        evictIfIdle(key, row);
+      }
+    }
+  }
+
+  /** The value of a row that is in use, or null if it has none. */
+  Stored get(Bytes key) {
+    return inUse(key).value;
+  }
+
+  void put(Bytes key, Stored value) {
+    change(key, value);
+    outbox.put(key, value);
+  }
+
+  void delete(Bytes key) {
+    change(key, null);
+    outbox.delete(key);
+  }
+
+  Cell cellIn(Bytes row) {
+    return get(row) instanceof Stored.Data(Cell cell) ? cell : Cell.ABSENT;
+  }
+
+  Cell cell(Bytes key) {
+    return cellIn(RowKeys.data(key));
+  }
+
+  Optional<Outcome> outcome(Bytes id) {
+    return get(RowKeys.id(id)) instanceof Stored.Recorded recorded
+        ? Optional.of(recorded.outcome())
+        : Optional.empty();
+  }
+
+  Optional<Vote> vote(Attempt attempt) {
+    return get(RowKeys.vote(attempt)) instanceof Stored.Cast(Vote vote)
+        ? Optional.of(vote)
+        : Optional.empty();
+  }
+
+  private void change(Bytes key, Stored value) {
+    Row row = inUse(key);
+    row.value = value;
+    row.write = outbox.nextWrite();
+  }
+
+  private Row inUse(Bytes key) {
+    Row row = rows.get(key);
+    Require.that(row != null && row.loaded, "a task touches only the rows that it asked for");
+    return row;
+  }
+
+  private void evictIfIdle(Bytes key, Row row) {
+    if (row.users == 0 && row.write == 0) {
+      rows.remove(key);
+    }
+  }
+}
