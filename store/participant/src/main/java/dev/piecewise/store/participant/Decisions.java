@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -94,7 +95,8 @@ final class Decisions {
     if (holder == null) {
       return;
     }
-    if (commit) {
+    // A deposed leader may have declined what its successor voted for.
+    if (commit && desk.workspace.vote(attempt).orElseThrow() instanceof Vote.Yes) {
       desk.keyspace.commit(holder.ticket.part, holder.voter);
     }
     desk.outbox.delete(RowKeys.undecided(holder.seat));
@@ -116,8 +118,7 @@ final class Decisions {
     }
     holder.stances.put(resolved.slot(), resolved.stance());
     if (resolved.stance() == Stance.NO || holder.stances.size() == holder.ticket.slots.size() - 1) {
-      Stance own = Stance.of(desk.workspace.vote(attempt).orElseThrow());
-      boolean commit = own == Stance.YES && holder.stances.values().stream().allMatch(own::equals);
+      boolean commit = holder.stances.values().stream().allMatch(Stance.YES::equals);
       context.mark(commit ? "resolved to commit" : "resolved to abort");
       decide(attempt, commit, context);
     }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.ShardMap;
 
 /** What the parts of a leader work with. All of it is dropped when the reign ends. */
@@ -25,6 +26,6 @@ final class Desk {
   }
 
   boolean owns(int slot) {
-    return map.ownerOf(slot).shard() == shard;
+    return slot >= 0 && slot < Slots.COUNT && map.ownerOf(slot).shard() == shard;
   }
 }

@@ -51,7 +51,8 @@ final class Keyspace {
     if (part.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
       Part.Claim claim = part.claim().get();
-      workspace.put(RowKeys.id(claim.id()), new Stored.Recorded(claim.outcome(), judge.generation()));
+      workspace.put(
+          RowKeys.id(claim.id()), new Stored.Recorded(claim.outcome(), judge.generation()));
     }
   }
 

@@ -111,6 +111,7 @@ public final class Participant implements Machine<Object> {
           changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
+      case Table.MembersChanged _ -> throw new UnexpectedInput("members change only on request");
       case Table.Rows rows -> {
         reign.found(Question.withId(rows.id()), rows.rows(), context);
         while (reign.isServing() && !early.isEmpty()) {

@@ -224,7 +224,9 @@ final class Reign {
     }
   }
 
-  /** Follows every input: lets go whoever may go now, and sets the timers that there is work for. */
+  /**
+   * Follows every input: lets go whoever may go now, and sets the timers that there is work for.
+   */
   private void moveOn(Context context) {
     voting.advance(context);
     surveys.advance(context);

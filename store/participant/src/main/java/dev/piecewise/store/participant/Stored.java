@@ -44,7 +44,8 @@ public sealed interface Stored extends Table.Sized {
       int bytes = OVERHEAD_BYTES;
       if (vote instanceof Vote.Yes(List<Result> results)) {
         for (Result result : results) {
-          bytes += result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
+          bytes +=
+              result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
         }
       }
       return bytes;
@@ -52,7 +53,8 @@ public sealed interface Stored extends Table.Sized {
   }
 
   /**
-   * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from these.
+   * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
+   * these.
    *
    * @param judge the one that voted
    */

@@ -5,6 +5,7 @@
  * ({@code Workspace}), and holds back every answer until the table has caught up with what the
  * answer rests on ({@code Outbox}). So the rest of the package reasons as if it ran on one reliable
  * machine: {@code Voting} casts votes when {@code Locks} allow, {@code Decisions} ends attempts,
- * {@code Surveys} scans and counts, and {@code Forgetting} and {@code Aging} keep the table bounded.
+ * {@code Surveys} scans and counts, and {@code Forgetting} and {@code Aging} keep the table
+ * bounded.
  */
 package dev.piecewise.store.participant;
