@@ -1,0 +1,64 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.Network;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Passes what the network hears to the lanes. Until it is opened, the node is deaf. */
+final class Arrivals implements Network.Listener {
+  private record Audience(List<Lane> lanes, BooleanSupplier congested) {}
+
+  private final Directory directory;
+  private final Health health;
+  private final Handover handover = new Handover();
+  private volatile Audience audience = new Audience(List.of(), () -> true);
+
+  Arrivals(Directory directory, Health health) {
+    this.directory = directory;
+    this.health = health;
+  }
+
+  void open(List<Lane> lanes, BooleanSupplier congested) {
+    audience = new Audience(lanes, congested);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return !audience.congested().getAsBoolean();
+  }
+
+  @Override
+  public void receive(Envelope envelope, int encodedBytes) {
+    Cell cell = directory.find(envelope.to());
+    if (cell == null) {
+      health.mark(Directory.UNDELIVERABLE);
+    } else {
+      handover.add(cell.lane, new Input.Message(cell, envelope.message()), encodedBytes);
+    }
+  }
+
+  @Override
+  public void flush() {
+    handover.flush();
+  }
+
+  @Override
+  public void suspect(int node) {
+    // What the node said before it fell silent comes first.
+    flush();
+    for (Lane lane : audience.lanes()) {
+      lane.post(new Input.Chore(() -> lane.suspect(node)));
+    }
+  }
+
+  @Override
+  public void count(String event) {
+    health.mark(event);
+  }
+
+  @Override
+  public void fail(Throwable cause) {
+    health.fail(cause);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Which class answers under some interfaces, on which threads, and with what disk.
+ *
+ * @param factory is given the new machine's address under its main interface
+ * @param faces the main one first; its name and the machine's identify the disk
+ * @param family machines with the same family and name share a thread
+ */
+public record Binding(
+    Function<Ref<?>, ? extends Machine<?>> factory,
+    List<Interface<?>> faces,
+    Pool pool,
+    Storage storage,
+    String family) {
+  /** On the event loops, with no disk, in a family of its own. */
+  public static Binding of(
+      Function<Ref<?>, ? extends Machine<?>> factory, Interface<?> main, Interface<?>... others) {
+    List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
+    return new Binding(factory, faces, Pool.EVENT_LOOPS, Storage.NONE, main.name());
+  }
+
+  public Binding on(Pool otherPool) {
+    return new Binding(factory, faces, otherPool, storage, family);
+  }
+
+  public Binding storing(Storage otherStorage) {
+    return new Binding(factory, faces, pool, otherStorage, family);
+  }
+
+  /**
+   * Joins a family. Its names are dealt to the pool's threads in turn. A machine with a generated
+   * name stays on its creator's thread instead, if that is in its pool.
+   */
+  public Binding placedWith(String otherFamily) {
+    return new Binding(factory, faces, pool, storage, otherFamily);
+  }
+
+  Interface<?> main() {
+    return faces.getFirst();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.piecewise.runtime;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What other threads have posted to a lane. Local links may neither drop nor block, so it is
+ * bounded from outside: once it is congested, the node takes nothing more from peers or clients.
+ */
+final class Inbox {
+  /** What an input is assumed to hold, on top of any known size. */
+  private static final int INPUT_BYTES = 512;
+
+  private static final long CONGESTED_BYTES = 64 << 20;
+
+  /** Only machines that feed each other without limit can get this far. */
+  static final int MAX_INPUTS = 1 << 22;
+
+  private record Bundle(List<Input> inputs, long bytes) {}
+
+  private final Queue<Bundle> bundles = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+
+  /** Returns false if the inbox has overflowed. */
+  boolean add(List<Input> inputs, long knownBytes) {
+    var bundle = new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size());
+    long total = bytes.addAndGet(bundle.bytes());
+    bundles.add(bundle);
+    return total <= (long) MAX_INPUTS * INPUT_BYTES;
+  }
+
+  /** Moves whole bundles, until it has moved at least so many inputs or is empty. */
+  void drainTo(Collection<Input> ready, int enough) {
+    long drainedBytes = 0;
+    for (int moved = 0; moved < enough && !bundles.isEmpty(); ) {
+      Bundle bundle = bundles.remove();
+      ready.addAll(bundle.inputs());
+      moved += bundle.inputs().size();
+      drainedBytes += bundle.bytes();
+    }
+    if (drainedBytes > 0) {
+      bytes.addAndGet(-drainedBytes);
+    }
+  }
+
+  boolean isEmpty() {
+    return bundles.isEmpty();
+  }
+
+  boolean isCongested() {
+    return bytes.get() >= CONGESTED_BYTES;
+  }
+}

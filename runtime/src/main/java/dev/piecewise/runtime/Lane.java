@@ -1,0 +1,226 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.Outbox;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One thread and its machines. It works in <em>turns</em>: it takes what has arrived, runs handlers
+ * until none is ready or the turn is used up, and only then passes on what they sent to other
+ * threads and nodes. Between turns, an event loop serves its sockets.
+ *
+ * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
+ */
+final class Lane {
+  private static final int TURN_INPUTS = 512;
+
+  final EventExecutor executor;
+  final Pool pool;
+
+  private final Services services;
+  private final Inbox inbox = new Inbox();
+  private final Queue<Input> ready = new ArrayDeque<>();
+  private final List<Reminder> soon = new ArrayList<>();
+  private final Timers timers = new Timers();
+  private final Suspicions suspicions;
+  private final List<Envelope> sent = new ArrayList<>();
+  private final Handover handover = new Handover();
+  private final Outbox outbox;
+  private final AtomicBoolean turnComing = new AtomicBoolean();
+  private final Runnable turn = this::turn;
+  private Future<?> alarm;
+  private long alarmNanos;
+
+  Lane(EventExecutor executor, Pool pool, Services services) {
+    this.executor = executor;
+    this.pool = pool;
+    this.services = services;
+    suspicions = new Suspicions(services.node(), services.network());
+    outbox = services.network().newOutbox();
+  }
+
+  void post(Input input) {
+    post(List.of(input), 0);
+  }
+
+  void post(List<Input> inputs, long knownBytes) {
+    if (services.health().hasEnded()) {
+      return;
+    }
+    if (!inbox.add(inputs, knownBytes)) {
+      services.health().fail(new IllegalStateException("a thread's inbox has overflowed"));
+    }
+    askForTurn();
+  }
+
+  boolean isCongested() {
+    return inbox.isCongested();
+  }
+
+  /** Held until the handler returns, which makes a handler one step, as it is in the checker. */
+  void send(Ref<?> to, Object message) {
+    sent.add(new Envelope(to, message));
+  }
+
+  /** Not before the handler returns, so the child finds all that its creator made. */
+  void start(Cell child) {
+    pass(child.lane, new Input.Start(child));
+  }
+
+  void setTimer(Reminder reminder, long delayNanos) {
+    reminder.deadlineNanos = System.nanoTime() + delayNanos;
+    timers.add(reminder);
+  }
+
+  void onSuspicion(int node, Reminder reminder) {
+    suspicions.add(node, reminder);
+  }
+
+  void soon(Reminder reminder) {
+    soon.add(reminder);
+  }
+
+  void disarm(Reminder reminder) {
+    if (reminder.heapIndex != Reminder.NOWHERE) {
+      timers.remove(reminder);
+    } else if (reminder.watchedNode != Reminder.NOWHERE) {
+      suspicions.remove(reminder);
+    }
+  }
+
+  void suspect(int node) {
+    ready.addAll(suspicions.take(node));
+  }
+
+  private void askForTurn() {
+    if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
+      try {
+        executor.execute(turn);
+      } catch (RejectedExecutionException e) {
+        services.health().fail(e);
+      }
+    }
+  }
+
+  private void turn() {
+    try {
+      // Taking no more than a turn can handle leaves any backlog where it is measured.
+      inbox.drainTo(ready, TURN_INPUTS - ready.size());
+      readyDueTimers();
+      if (!runHandlers()) {
+        return;
+      }
+      handover.flush();
+      outbox.flush();
+      setAlarm();
+      turnComing.set(false);
+      if (!ready.isEmpty() || !inbox.isEmpty()) {
+        askForTurn();
+      }
+    } catch (RuntimeException | Error e) {
+      services.health().fail(e);
+    }
+  }
+
+  /** Returns false if the node has ended. */
+  private boolean runHandlers() {
+    for (int handled = 0; handled < TURN_INPUTS; handled++) {
+      if (services.health().hasEnded()) {
+        return false;
+      }
+      if (ready.isEmpty()) {
+        readySoon();
+      }
+      Input input = ready.poll();
+      if (input == null) {
+        break;
+      }
+      handle(input);
+      routeSent();
+    }
+    readySoon();
+    if (ready.size() > Inbox.MAX_INPUTS) {
+      throw new IllegalStateException("machines are sending to each other without limit");
+    }
+    return true;
+  }
+
+  private void handle(Input input) {
+    switch (input) {
+      case Input.Message(Cell to, Object message) -> to.receive(message);
+      case Reminder reminder -> reminder.cell.remindIfArmed(reminder);
+      case Input.Synced(Cell to, Object reminder) -> to.remind(reminder);
+      case Input.Start(Cell cell) -> cell.startIfNew();
+      case Input.Chore(Runnable work) -> work.run();
+    }
+  }
+
+  private void routeSent() {
+    for (int i = 0; i < sent.size(); i++) {
+      Envelope envelope = sent.get(i);
+      if (envelope.to().node() != services.node()) {
+        outbox.add(envelope);
+        continue;
+      }
+      Cell cell = services.directory().find(envelope.to());
+      if (cell == null) {
+        services.health().mark(Directory.UNDELIVERABLE);
+      } else {
+        pass(cell.lane, new Input.Message(cell, envelope.message()));
+      }
+    }
+    sent.clear();
+  }
+
+  private void pass(Lane lane, Input input) {
+    if (lane == this) {
+      ready.add(input);
+    } else {
+      handover.add(lane, input, 0);
+    }
+  }
+
+  private void readySoon() {
+    if (!soon.isEmpty()) {
+      ready.addAll(soon);
+      soon.clear();
+    }
+  }
+
+  private void readyDueTimers() {
+    long now = System.nanoTime();
+    for (Reminder timer = timers.earliest();
+        timer != null && timer.deadlineNanos - now <= 0;
+        timer = timers.earliest()) {
+      timers.remove(timer);
+      ready.add(timer);
+    }
+  }
+
+  /** An alarm that is too early costs an empty turn, which is cheaper than moving it each time. */
+  private void setAlarm() {
+    Reminder earliest = timers.earliest();
+    if (earliest == null || (alarm != null && alarmNanos - earliest.deadlineNanos <= 0)) {
+      return;
+    }
+    if (alarm != null) {
+      alarm.cancel(false);
+    }
+    alarmNanos = earliest.deadlineNanos;
+    alarm = executor.schedule(this::ring, alarmNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  private void ring() {
+    alarm = null;
+    askForTurn();
+  }
+}

@@ -1,0 +1,251 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.net.Network;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One node of a cluster: {@link #open} it, {@link #prepare} disks if the cluster is being founded,
+ * and {@link #start} its machines. From then on any thread may call any method.
+ *
+ * <p>If a handler throws or a disk fails, the process halts.
+ */
+public final class Node implements AutoCloseable {
+  private static final Bytes AFTER_EVERY_KEY = Bytes.wrap(filled(1024, (byte) 0xff));
+
+  private final int id;
+  private final Health health;
+  private final Directory directory;
+  private final DataFolder folder;
+  private final Arrivals arrivals;
+  private final Network network;
+  private final Lanes lanes;
+  private final Set<Storage> prepared = EnumSet.noneOf(Storage.class);
+  private boolean started;
+  private boolean closed;
+
+  private Node(NodeSettings settings, Codec codec, List<Binding> bindings) {
+    id = settings.id;
+    health = new Health(settings.onFailure);
+    directory = new Directory(bindings);
+    folder = new DataFolder(settings, bindings, codec, health::fail);
+    arrivals = new Arrivals(directory, health);
+    network = new Network(settings.network(), codec, arrivals);
+    settings.peers.forEach(network::meet);
+    var services = new Services(id, directory, folder, network, health);
+    lanes = new Lanes(settings, services);
+    directory.runOn(lanes, services);
+  }
+
+  /**
+   * Locks the folder and recovers its disks.
+   *
+   * @throws StartRefused if the folder is in use, damaged or another node's
+   */
+  public static Node open(NodeSettings settings, Codec codec, List<Binding> bindings) {
+    return new Node(settings, codec, bindings);
+  }
+
+  /**
+   * Gives a machine's disk its first rows, before {@link #start}. They are durable once that or
+   * {@link #close} returns.
+   *
+   * @return false, having done nothing, if the disk is not empty
+   */
+  public synchronized boolean prepare(Ref<?> machine, Map<Bytes, ?> rows) {
+    if (started) {
+      throw new IllegalStateException("disks are prepared before the node starts");
+    }
+    Binding binding = directory.bindingOf(machine.face());
+    Disk disk = folder.disk(binding, machine.name(), _ -> {});
+    if (!disk.scan(Bytes.EMPTY, AFTER_EVERY_KEY, 1).isEmpty()) {
+      return false;
+    }
+    disk.write(
+        rows.entrySet().stream().map(row -> new Disk.Put(row.getKey(), row.getValue())).toList());
+    prepared.add(binding.storage());
+    return true;
+  }
+
+  /**
+   * Listens for peers, and starts machines. All of them exist before any starts.
+   *
+   * @throws StartRefused if the node's address cannot be had
+   */
+  public synchronized void start(List<? extends Ref<?>> roots) {
+    if (started) {
+      throw new IllegalStateException("a node starts once");
+    }
+    started = true;
+    prepared.forEach(folder::awaitSync);
+    try {
+      network.listen();
+    } catch (IOException e) {
+      throw new StartRefused(e.getMessage(), e);
+    }
+    directory.create(roots).forEach(Node::launch);
+    arrivals.open(lanes.all(), this::isCongested);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** Creates the machine with this name, unless it is running. */
+  public <M> Ref<M> create(Interface<M> face, String name) {
+    Ref<M> address = face.at(id, name);
+    directory.create(List.of(address)).forEach(Node::launch);
+    return address;
+  }
+
+  /**
+   * Runs a machine that needs no binding, under a generated name, on the thread of another. It may
+   * be an <em>adapter</em>: one that is not checked, and touches the world outside, as long as it
+   * never blocks.
+   */
+  public <M> Ref<M> attach(
+      Ref<?> beside,
+      Function<Ref<M>, Machine<? super M>> factory,
+      Interface<M> face,
+      Interface<?>... others) {
+    Lane lane = running(beside).lane;
+    Binding binding = Binding.of(self -> factory.apply(self.as(face)), face, others).on(lane.pool);
+    Cell cell = directory.createFresh(binding, lane);
+    launch(cell);
+    return cell.address.as(face);
+  }
+
+  /** Sends from outside. What one thread sends to one local machine arrives in order. */
+  public <M> void send(Ref<M> to, M message) {
+    if (to.node() != id) {
+      Lane lane = lanes.all().getFirst();
+      lane.post(new Input.Chore(() -> lane.send(to, message)));
+      return;
+    }
+    Cell cell = directory.find(to);
+    if (cell == null) {
+      health.mark(Directory.UNDELIVERABLE);
+    } else {
+      cell.lane.post(new Input.Message(cell, message));
+    }
+  }
+
+  /** Stops a machine, if it runs, once it has handled what this thread sent it. */
+  public void stop(Ref<?> machine) {
+    Cell cell = directory.find(machine);
+    if (cell != null) {
+      cell.lane.post(new Input.Chore(cell::stopFromOutside));
+    }
+  }
+
+  /**
+   * Looks at a machine between two of its handlers, on its own thread. The reader must change
+   * nothing, and return nothing that the machine will change.
+   *
+   * @return fails with {@link NoSuchElementException} if the machine is not running
+   */
+  public <T, R> CompletableFuture<R> inspect(
+      Ref<?> machine, Class<T> type, Function<? super T, ? extends R> reader) {
+    Cell cell = directory.find(machine);
+    if (cell == null) {
+      return CompletableFuture.failedFuture(notRunning(machine));
+    }
+    var found = new CompletableFuture<Object>();
+    CompletableFuture<R> result = found.thenApply(type::cast).thenApply(reader);
+    Runnable look =
+        () -> {
+          if (cell.machine() == null) {
+            found.completeExceptionally(notRunning(machine));
+          } else {
+            found.complete(cell.machine());
+          }
+        };
+    cell.lane.post(new Input.Chore(look));
+    return result;
+  }
+
+  /** For client sockets, which then need no hop to reach the machines on their loop. */
+  public EventLoopGroup eventLoops() {
+    return lanes.eventLoops();
+  }
+
+  public EventLoop eventLoopOf(Ref<?> machine) {
+    if (running(machine).lane.executor instanceof EventLoop loop) {
+      return loop;
+    }
+    throw new IllegalArgumentException(machine + " runs on a storage thread");
+  }
+
+  /**
+   * Whether a thread or the shared log is far behind. Messages from peers are then dropped, and
+   * whoever calls {@link #send} should hold back too.
+   */
+  public boolean isCongested() {
+    return lanes.anyIsCongested() || folder.isCongested();
+  }
+
+  /** Whether the last attempt to reach a peer failed. */
+  public boolean isSuspected(int peer) {
+    return network.isSuspected(peer);
+  }
+
+  /** Says where a new or moved peer listens. */
+  public void meet(int peer, InetSocketAddress address) {
+    network.meet(peer, address);
+  }
+
+  /** How often each mark was made. The runtime's own start with "runtime: ". */
+  public Map<String, Long> marks() {
+    return health.marks();
+  }
+
+  /** To the machines this is a crash, though one that loses no write. */
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      health.end();
+      lanes.close();
+      network.close();
+      folder.close();
+    }
+  }
+
+  private static void launch(Cell cell) {
+    cell.lane.post(new Input.Start(cell));
+  }
+
+  private Cell running(Ref<?> machine) {
+    Cell cell = directory.find(machine);
+    if (cell == null) {
+      throw notRunning(machine);
+    }
+    return cell;
+  }
+
+  private static NoSuchElementException notRunning(Ref<?> machine) {
+    return new NoSuchElementException(machine + " is not running");
+  }
+
+  private static byte[] filled(int length, byte value) {
+    var bytes = new byte[length];
+    Arrays.fill(bytes, value);
+    return bytes;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.runtime.disk.RocksStore;
+import dev.piecewise.runtime.disk.SharedLog;
+import dev.piecewise.runtime.net.Network;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Who a node is, and how it is tuned. Each setter changes these settings and returns them. */
+public final class NodeSettings {
+  private static final long LOG_SEGMENT_BYTES = 16 << 20;
+  private static final long MEMTABLE_BYTES = 64 << 20;
+
+  final String cluster;
+  final int id;
+  final Path folder;
+  final Map<Integer, InetSocketAddress> peers;
+  int eventLoops = 1;
+  int storageThreads = 1;
+  Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
+
+  private Duration patience = Duration.ofMillis(200);
+  private Duration syncDelay = Duration.ZERO;
+  private Duration linkDelay = Duration.ZERO;
+  private Duration flushPause = Duration.ofSeconds(1);
+  private long tableCacheBytes = 256 << 20;
+
+  /**
+   * @param cluster peers and folders of any other cluster are refused
+   * @param peers where each node listens for the others, this one included
+   */
+  public NodeSettings(String cluster, int id, Path folder, Map<Integer, InetSocketAddress> peers) {
+    if (!peers.containsKey(id)) {
+      throw new IllegalArgumentException("node " + id + " has no address");
+    }
+    this.cluster = cluster;
+    this.id = id;
+    this.folder = folder;
+    this.peers = Map.copyOf(peers);
+  }
+
+  public NodeSettings eventLoops(int count) {
+    eventLoops = positive(count);
+    return this;
+  }
+
+  public NodeSettings storageThreads(int count) {
+    storageThreads = positive(count);
+    return this;
+  }
+
+  /** How long a ping may go unanswered. It is sent after 50 ms of silence. */
+  public NodeSettings patience(Duration duration) {
+    patience = duration;
+    return this;
+  }
+
+  /** Added to every sync of the shared log, to benchmark a slower disk. */
+  public NodeSettings syncDelay(Duration delay) {
+    syncDelay = delay;
+    return this;
+  }
+
+  /** Added to every message that this node sends to another, to benchmark a slower network. */
+  public NodeSettings linkDelay(Duration delay) {
+    linkDelay = delay;
+    return this;
+  }
+
+  /** The least time between two syncs of RocksDB. */
+  public NodeSettings flushPause(Duration pause) {
+    flushPause = pause;
+    return this;
+  }
+
+  /** RocksDB takes this much native memory, and up to 192 MiB more for its memtables. */
+  public NodeSettings tableCacheBytes(long bytes) {
+    tableCacheBytes = bytes;
+    return this;
+  }
+
+  /**
+   * Replaces halting the process when a handler throws or a disk fails, for a node that is embedded
+   * in something else. No handler runs afterwards either way.
+   */
+  public NodeSettings onFailure(Consumer<Throwable> handler) {
+    onFailure = handler;
+    return this;
+  }
+
+  Network.Settings network() {
+    return new Network.Settings(cluster, id, peers.get(id), patience, linkDelay);
+  }
+
+  SharedLog.Settings sharedLog() {
+    return new SharedLog.Settings(LOG_SEGMENT_BYTES, syncDelay);
+  }
+
+  RocksStore.Settings rocksDb() {
+    return new RocksStore.Settings(tableCacheBytes, MEMTABLE_BYTES, flushPause);
+  }
+
+  private static int positive(int threads) {
+    if (threads < 1) {
+      throw new IllegalArgumentException("a pool needs at least one thread");
+    }
+    return threads;
+  }
+}

@@ -1,0 +1,6 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.runtime.net.Network;
+
+/** What all the threads of one node share. */
+record Services(int node, Directory directory, DataFolder folder, Network network, Health health) {}

@@ -1,0 +1,11 @@
+package dev.piecewise.runtime;
+
+/** What a named machine's disk is. One with a generated name always keeps its disk in memory. */
+public enum Storage {
+  /** The machine never asks for its disk. */
+  NONE,
+  /** Cheap, frequent syncs. Keys must fit in memory. */
+  SHARED_LOG,
+  /** Any amount of data, and slow syncs. Needs {@link Pool#STORAGE_THREADS}. */
+  ROCKS_DB
+}

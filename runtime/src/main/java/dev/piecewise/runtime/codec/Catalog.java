@@ -1,0 +1,181 @@
+package dev.piecewise.runtime.codec;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.ContainerShape.Kind;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/** Every type reachable from the registered ones, with its number and shape. Fixed once built. */
+final class Catalog {
+  record Entry(Class<?> type, int number, Shape shape) {}
+
+  private final Map<Class<?>, Entry> byType = new HashMap<>();
+  private final IntObjectMap<Entry> byNumber = new IntObjectHashMap<>();
+  private final Set<Class<?>> expanded = new HashSet<>();
+  private final SortedSet<String> facts = new TreeSet<>();
+
+  Catalog(Collection<? extends Interface<?>> interfaces, Collection<? extends Class<?>> types) {
+    for (Scalar scalar : Scalar.values()) {
+      add(scalar.type(), scalar);
+    }
+    var any = new OpenShape(this, Object.class);
+    for (Kind kind : List.of(Kind.LIST, Kind.SET, Kind.MAP, Kind.OPTIONAL)) {
+      add(kind.type, new ContainerShape(kind, any, any));
+    }
+    var references = new RefShape();
+    add(Ref.class, references);
+    shapeOf(Envelope.class);
+    for (Interface<?> face : interfaces) {
+      references.register(face, numberOf(face.name()));
+      facts.add("interface " + face.name());
+      shapeOf(face.messages());
+    }
+    for (Class<?> type : types) {
+      shapeOf(type);
+    }
+  }
+
+  Entry entryOf(Object value) {
+    Entry entry = byType.get(value.getClass());
+    if (entry == null) {
+      entry = byType.get(generalTypeOf(value));
+    }
+    if (entry == null) {
+      throw new IllegalArgumentException("the codec was not given " + value.getClass());
+    }
+    return entry;
+  }
+
+  private static Class<?> generalTypeOf(Object value) {
+    return switch (value) {
+      case List<?> _ -> List.class;
+      case Set<?> _ -> Set.class;
+      case Map<?, ?> _ -> Map.class;
+      case Optional<?> _ -> Optional.class;
+      case Enum<?> constant -> constant.getDeclaringClass();
+      default -> value.getClass();
+    };
+  }
+
+  /** Null if there is none. */
+  Entry entryNumbered(int number) {
+    return byNumber.get(number);
+  }
+
+  List<String> facts() {
+    return List.copyOf(facts);
+  }
+
+  private Shape shapeOf(Type type) {
+    return switch (type) {
+      case Class<?> plain -> shapeOf(plain, new Type[] {Object.class});
+      case ParameterizedType generic ->
+          shapeOf((Class<?>) generic.getRawType(), generic.getActualTypeArguments());
+      case WildcardType wildcard -> shapeOf(wildcard.getUpperBounds()[0]);
+      case TypeVariable<?> variable -> shapeOf(variable.getBounds()[0]);
+      default -> throw new IllegalArgumentException(type + " is not a value");
+    };
+  }
+
+  private Shape shapeOf(Class<?> declared, Type[] arguments) {
+    Class<?> type = MethodType.methodType(declared).wrap().returnType();
+    for (Kind kind : Kind.values()) {
+      if (type != Object.class && type.isAssignableFrom(kind.type)) {
+        return new ContainerShape(
+            kind, shapeOf(arguments[0]), shapeOf(arguments[arguments.length - 1]));
+      }
+    }
+    if (type.isRecord() && type != Ref.class) {
+      // A generic record's components are open, so what they may hold has to be known.
+      for (Type argument : arguments) {
+        shapeOf(argument instanceof TypeVariable<?> ? Object.class : argument);
+      }
+    }
+    if (byType.containsKey(type)) {
+      return byType.get(type).shape();
+    }
+    if (type.isRecord()) {
+      return addRecord(type);
+    }
+    if (type.isEnum()) {
+      return addEnum(type);
+    }
+    if (type != Object.class && !type.isInterface()) {
+      throw new IllegalArgumentException(type.getTypeName() + " is not a value");
+    }
+    if (type.isSealed() && expanded.add(type)) {
+      for (Class<?> permitted : type.getPermittedSubclasses()) {
+        shapeOf(permitted);
+      }
+    }
+    return new OpenShape(this, type);
+  }
+
+  private Shape addRecord(Class<?> type) {
+    var shape = new RecordShape(type);
+    add(type, shape);
+    facts.add(type.getName());
+    RecordComponent[] components = type.getRecordComponents();
+    for (int i = 0; i < components.length; i++) {
+      RecordComponent component = components[i];
+      Shape part;
+      try {
+        part = shapeOf(component.getGenericType());
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s, in %s.%s".formatted(e.getMessage(), type.getName(), component.getName()), e);
+      }
+      shape.define(i, part);
+      // An int and an Integer differ in what their absence means.
+      String spelling =
+          component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
+      facts.add(
+          "%s %d %s: %s"
+              .formatted(type.getName(), Shape.FIRST_FIELD + i, component.getName(), spelling));
+    }
+    return shape;
+  }
+
+  private Shape addEnum(Class<?> type) {
+    List<?> constants = List.of(type.getEnumConstants());
+    var shape = new EnumShape(type.getName(), constants);
+    add(type, shape);
+    for (int i = 0; i < constants.size(); i++) {
+      facts.add("%s %d %s".formatted(type.getName(), i, ((Enum<?>) constants.get(i)).name()));
+    }
+    return shape;
+  }
+
+  private void add(Class<?> type, Shape shape) {
+    var entry = new Entry(type, numberOf(type.getName()), shape);
+    Entry other = byNumber.put(entry.number(), entry);
+    if (other != null) {
+      throw new IllegalArgumentException(type + " and " + other.type() + " clash: rename one");
+    }
+    byType.put(type, entry);
+  }
+
+  private static int numberOf(String name) {
+    var checksum = new CRC32C();
+    checksum.update(name.getBytes(StandardCharsets.UTF_8));
+    return (int) checksum.getValue();
+  }
+}

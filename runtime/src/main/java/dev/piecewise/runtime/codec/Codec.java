@@ -1,0 +1,82 @@
+package dev.piecewise.runtime.codec;
+
+import com.google.protobuf.CodedInputStream;
+import dev.piecewise.machine.Interface;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Encodes the values that are reachable from some registered types, and nothing else. Bytes from
+ * outside can only select among those types: they never name a class to load. Thread-safe.
+ *
+ * <p>A record's components are numbered by position, and its type is known by a hash of its name.
+ * So it is compatible to add a type, to append an enum constant, or to append a component, which
+ * reads as zero or null from older bytes and is skipped by older readers. Anything else is not, and
+ * {@link #breaks} tells a test so.
+ */
+public final class Codec {
+  private final Catalog catalog;
+  private final Shape anyValue;
+
+  private Codec(Catalog catalog) {
+    this.catalog = catalog;
+    this.anyValue = new OpenShape(catalog, Object.class);
+  }
+
+  /**
+   * Derives the schema.
+   *
+   * @param interfaces those whose messages or references are sent between nodes or stored
+   * @param types other records, enums and sealed interfaces: those that are stored, or that appear
+   *     only in components of type {@code Object}
+   * @throws IllegalArgumentException if something reachable is not a value
+   */
+  public static Codec of(
+      Collection<? extends Interface<?>> interfaces, Collection<? extends Class<?>> types) {
+    return new Codec(new Catalog(interfaces, types));
+  }
+
+  /** An encoder for the use of one thread. */
+  public Encoder newEncoder() {
+    return new Encoder(anyValue);
+  }
+
+  public byte[] encode(Object value) {
+    Encoder encoder = newEncoder();
+    int length = encoder.encode(value);
+    return Arrays.copyOf(encoder.array(), length);
+  }
+
+  public Object decode(byte[] bytes) {
+    return decode(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Decodes one value, which shares nothing with the array.
+   *
+   * @throws MalformedValue whatever is wrong with the bytes
+   */
+  public Object decode(byte[] bytes, int offset, int length) {
+    try {
+      CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
+      Object value = anyValue.read(in, 0);
+      in.checkLastTagWas(0);
+      return value;
+    } catch (IOException e) {
+      throw new MalformedValue("not in the wire format", e);
+    }
+  }
+
+  /** Every fact that the bytes depend on, one to a line and sorted, for a test to pin. */
+  public List<String> schema() {
+    return catalog.facts();
+  }
+
+  /** The lines of an earlier {@link #schema} that no longer hold. Empty means compatible. */
+  public List<String> breaks(List<String> pinned) {
+    List<String> current = schema();
+    return pinned.stream().filter(fact -> !current.contains(fact)).toList();
+  }
+}

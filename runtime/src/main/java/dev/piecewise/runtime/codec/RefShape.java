@@ -1,0 +1,65 @@
+package dev.piecewise.runtime.codec;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** An address: the number of a registered interface, a node and a name. */
+final class RefShape implements Shape {
+  private static final int FACE_FIELD = FIRST_FIELD;
+  private static final int NODE_FIELD = FIRST_FIELD + 1;
+  private static final int NAME_FIELD = FIRST_FIELD + 2;
+
+  private final Map<Interface<?>, Integer> numbers = new HashMap<>();
+  private final IntObjectMap<Interface<?>> faces = new IntObjectHashMap<>();
+
+  void register(Interface<?> face, int number) {
+    Interface<?> other = faces.put(number, face);
+    if (other != null && !other.equals(face)) {
+      throw new IllegalArgumentException(face + " and " + other + " clash: rename one");
+    }
+    numbers.put(face, number);
+  }
+
+  @Override
+  public String spelling() {
+    return "Ref";
+  }
+
+  @Override
+  public void write(CodedOutputStream out, Object value) throws IOException {
+    Ref<?> ref = (Ref<?>) value;
+    Integer number = numbers.get(ref.face());
+    if (number == null) {
+      throw new IllegalArgumentException("the codec was not given the interface of " + ref);
+    }
+    out.writeFixed32(FACE_FIELD, number);
+    out.writeSInt32(NODE_FIELD, ref.node());
+    out.writeString(NAME_FIELD, ref.name());
+  }
+
+  @Override
+  public Object read(CodedInputStream in, int depth) throws IOException {
+    Shape.expectTag(in, FACE_FIELD, WIRETYPE_FIXED32);
+    Interface<?> face = faces.get(in.readFixed32());
+    if (face == null) {
+      throw new MalformedValue("a reference has an unknown interface");
+    }
+    Shape.expectTag(in, NODE_FIELD, WIRETYPE_VARINT);
+    int node = in.readSInt32();
+    Shape.expectTag(in, NAME_FIELD, WIRETYPE_LENGTH_DELIMITED);
+    String name = in.readString();
+    Shape.expectEnd(in);
+    return face.at(node, name);
+  }
+}

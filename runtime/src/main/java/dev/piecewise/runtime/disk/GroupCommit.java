@@ -1,0 +1,155 @@
+package dev.piecewise.runtime.disk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The shared log's writer. While one block is being synced the next fills up, so the busier the
+ * node, the more each sync carries.
+ */
+final class GroupCommit {
+  private static final int BUFFER_BYTES = 2 << 20;
+
+  /** A block this large is written even if nobody waits for it. */
+  private static final int EAGER_BYTES = 1 << 20;
+
+  private static final int CONGESTED_BYTES = 64 << 20;
+
+  /**
+   * Damage to the very last block looks like a torn write. So after this much quiet, an empty block
+   * is written to vouch for it.
+   */
+  private static final long VOUCH_AFTER_MILLIS = 200;
+
+  /** Where some bytes were put. */
+  record Place(Block block, int offset) {}
+
+  private record Batch(Block block, long oldestNeeded, List<Runnable> waiters) {}
+
+  private final Segments segments;
+  private final Duration syncDelay;
+  private final Runnable onNewSegment;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition wanted = lock.newCondition();
+
+  // Guarded by the lock.
+  private Block open = new Block(new byte[BUFFER_BYTES]);
+  private List<Runnable> waiters = new ArrayList<>();
+  private long oldestNeeded;
+  private boolean closing;
+  private volatile boolean congested;
+
+  // The writing thread's own.
+  private byte[] spareBuffer = new byte[BUFFER_BYTES];
+  private long oldestWritten = -1;
+  private boolean vouched = true;
+
+  GroupCommit(Segments segments, Duration syncDelay, Runnable onNewSegment) {
+    this.segments = segments;
+    this.syncDelay = syncDelay;
+    this.onNewSegment = onNewSegment;
+    this.oldestNeeded = segments.oldest().sequence();
+  }
+
+  /** Adds bytes that a crash keeps whole or not at all, and only with all that came before. */
+  Place append(byte[] bytes, int length) {
+    lock.lock();
+    try {
+      var place = new Place(open, open.append(bytes, length));
+      if (open.payloadBytes() >= EAGER_BYTES) {
+        congested = open.payloadBytes() >= CONGESTED_BYTES;
+        wanted.signal();
+      }
+      return place;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void sync(Runnable done) {
+    change(() -> waiters.add(done));
+  }
+
+  /** Later blocks say that the segments before this one are not needed. */
+  void needOnlyFrom(long sequence) {
+    change(() -> oldestNeeded = sequence);
+  }
+
+  /** Makes {@link #run} return once everything is durable. */
+  void finish() {
+    change(() -> closing = true);
+  }
+
+  boolean isCongested() {
+    return congested;
+  }
+
+  void run() throws IOException, InterruptedException {
+    for (Batch batch = next(); batch != null; batch = next()) {
+      boolean hasWrites = batch.block().payloadBytes() > 0;
+      if (hasWrites || batch.waiters().isEmpty() || batch.oldestNeeded() != oldestWritten) {
+        write(batch);
+        vouched = !hasWrites;
+      }
+      batch.waiters().forEach(Runnable::run);
+      if (segments.newestIsFull()) {
+        segments.extend();
+        onNewSegment.run();
+      }
+    }
+  }
+
+  private void write(Batch batch) throws IOException, InterruptedException {
+    Segment segment = segments.newest();
+    byte[] buffer = batch.block().writeTo(segment, batch.oldestNeeded());
+    spareBuffer = buffer.length == BUFFER_BYTES ? buffer : new byte[BUFFER_BYTES];
+    oldestWritten = batch.oldestNeeded();
+    segment.force();
+    if (syncDelay.isPositive()) {
+      Thread.sleep(syncDelay);
+    }
+  }
+
+  /** Waits for a reason to write. Null when there will be none. */
+  private Batch next() throws InterruptedException {
+    lock.lock();
+    try {
+      while (waiters.isEmpty() && open.payloadBytes() < EAGER_BYTES && !closing) {
+        if (vouched) {
+          wanted.await();
+        } else if (!wanted.await(VOUCH_AFTER_MILLIS, TimeUnit.MILLISECONDS)) {
+          break;
+        }
+      }
+      boolean hasWrites = open.payloadBytes() > 0;
+      if (closing && vouched && !hasWrites && waiters.isEmpty()) {
+        return null;
+      }
+      // An empty block borrows the spare buffer, since it may not be written and give one back.
+      var batch = new Batch(hasWrites ? open : new Block(spareBuffer), oldestNeeded, waiters);
+      if (hasWrites) {
+        open = new Block(spareBuffer);
+      }
+      waiters = new ArrayList<>();
+      congested = false;
+      return batch;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void change(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+      wanted.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.piecewise.runtime.disk;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WriteOptions;
+
+/** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
+final class RocksOptions implements AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int MEMTABLES = 3;
+  private static final int CACHE_SHARD_BITS = 3;
+
+  final Options database;
+  final WriteOptions writing = new WriteOptions().setDisableWAL(true);
+
+  private final Cache cache;
+  private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
+
+  RocksOptions(RocksStore.Settings settings) {
+    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.5);
+    // Indexes and filters are charged to the cache, in pieces so that a miss on one is cheap.
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(bloom)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    database =
+        new Options()
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(tables)
+            .setWriteBufferSize(settings.memtableBytes())
+            .setMaxWriteBufferNumber(MEMTABLES)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevelCompactionDynamicLevelBytes(true)
+            // Spinning for another writer takes the core from a machine that could use it.
+            .setEnableWriteThreadAdaptiveYield(false)
+            // Writing files out gradually keeps them from stalling the shared log's syncs.
+            .setBytesPerSync(1 << 20)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(4 << 20)
+            .setKeepLogFileNum(4);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    writing.close();
+    bloom.close();
+    cache.close();
+  }
+}

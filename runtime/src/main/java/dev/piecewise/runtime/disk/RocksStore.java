@@ -1,0 +1,118 @@
+package dev.piecewise.runtime.disk;
+
+import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Encoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * The disks of many machines in one RocksDB, each under a prefix. Any call may block.
+ *
+ * <p>It has no write-ahead log, because its users replay a log of their own, so a sync is a flush.
+ * A crash still keeps a prefix of whole writes: there is one column family, a batch goes into one
+ * memtable, and memtables are flushed in order.
+ */
+public final class RocksStore implements DiskStore {
+  /**
+   * @param cacheBytes for data, indexes and filters together
+   * @param memtableBytes there are up to three
+   * @param flushPause the least time between flushes, which keeps their files from being tiny
+   */
+  public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
+
+  private final Codec codec;
+  private final ThreadLocal<Encoder> encoders;
+  private final RocksOptions options;
+  private final RocksDB database;
+  private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private final Worker flushing;
+
+  /**
+   * Opens or creates the database.
+   *
+   * @throws DamagedDisk if it finds damage, which may also come to light only when a row is read
+   */
+  public RocksStore(Path folder, Settings settings, Codec codec, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.codec = codec;
+    encoders = ThreadLocal.withInitial(codec::newEncoder);
+    Folders.create(folder);
+    // Left to itself, every killed process would leave a copy of the library in the temp folder.
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+    options = new RocksOptions(settings);
+    try {
+      database = RocksDB.open(options.database, folder.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      throw failure(e);
+    }
+    flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
+  }
+
+  @Override
+  public Disk disk(String owner, Consumer<Object> synced) {
+    return new RocksDisk(
+        database,
+        options.writing,
+        RocksDisk.prefixOf(owner),
+        codec,
+        encoders::get,
+        reminder -> sync(() -> synced.accept(reminder)));
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    waiters.add(done);
+  }
+
+  /** A stalled write blocks its thread, and shows as that thread's backlog. */
+  @Override
+  public boolean isCongested() {
+    return false;
+  }
+
+  private void flushOnRequest(Duration pause) throws InterruptedException, RocksDBException {
+    // A node must not wait for compaction to catch up before it may truncate its logs.
+    try (FlushOptions flush = new FlushOptions()) {
+      flush.setWaitForFlush(true).setAllowWriteStall(true);
+      do {
+        List<Runnable> batch = new ArrayList<>(List.of(waiters.take()));
+        waiters.drainTo(batch);
+        database.flush(flush);
+        batch.forEach(Runnable::run);
+      } while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS));
+    }
+  }
+
+  /** Flushes too, so that the next start has less to replay. */
+  @Override
+  public void close() {
+    closing.countDown();
+    sync(() -> {});
+    flushing.join();
+    database.close();
+    options.close();
+  }
+
+  static RuntimeException failure(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+        ? new DamagedDisk("the table is damaged: " + e.getMessage(), e)
+        : new IllegalStateException("the table's storage failed: " + e.getMessage(), e);
+  }
+}

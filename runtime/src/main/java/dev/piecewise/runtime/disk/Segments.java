@@ -1,0 +1,151 @@
+package dev.piecewise.runtime.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * The files of the shared log. The writer adds at one end and the cleaner retires from the other.
+ *
+ * <p>A retired file is kept as a spare, because overwriting a file syncs faster than growing one.
+ * It gets a segment's name only once its new header is durable.
+ */
+final class Segments {
+  private static final String LIVE = ".log";
+  private static final String SPARE = ".spare";
+  private static final int MAX_SPARES = 4;
+
+  private final Path folder;
+  private final long segmentBytes;
+  private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
+  private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
+
+  Segments(Path folder, long segmentBytes) {
+    this.folder = folder;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /**
+   * Hands over every whole block in order, and then starts a new segment. That segment's header
+   * says where the last one ended, which is how a torn tail is cut.
+   *
+   * @throws DamagedDisk if any block but the very last is missing or has changed
+   */
+  void recover(BiConsumer<Block, ByteBuffer> replay) throws IOException {
+    Folders.create(folder);
+    spares.addAll(filesEnding(SPARE));
+    long oldestNeeded = 0;
+    for (Path path : filesEnding(LIVE)) {
+      Segment previous = chain.peekLast();
+      Segment segment = Segment.open(path);
+      chain.add(segment);
+      if (!path.equals(pathOf(segment.sequence(), LIVE))
+          || (previous != null && segment.sequence() != previous.sequence() + 1)) {
+        throw new DamagedDisk("the log segment before " + path + " is missing");
+      }
+      if (previous != null && previous.end() != segment.previousEnd()) {
+        throw damageAtEndOf(previous);
+      }
+      oldestNeeded = Math.max(oldestNeeded, replay(segment, replay));
+    }
+    if (!chain.isEmpty()) {
+      if (oldest().sequence() > oldestNeeded) {
+        throw new DamagedDisk(pathOf(oldestNeeded, LIVE) + " is missing");
+      }
+      if (newest().hasLaterBlock()) {
+        throw damageAtEndOf(newest());
+      }
+      // After a kill, what was just read may still be only in the page cache.
+      newest().force();
+    }
+    extend();
+  }
+
+  private static long replay(Segment segment, BiConsumer<Block, ByteBuffer> replay)
+      throws IOException {
+    long oldestNeeded = 0;
+    while (true) {
+      long position = segment.end();
+      Segment.Stored stored = segment.readNext();
+      if (stored == null) {
+        return oldestNeeded;
+      }
+      oldestNeeded = stored.oldestNeeded();
+      replay.accept(Block.storedAt(segment, position), stored.bytes());
+    }
+  }
+
+  private DamagedDisk damageAtEndOf(Segment segment) {
+    return new DamagedDisk(
+        pathOf(segment.sequence(), LIVE) + " is damaged at byte " + segment.end());
+  }
+
+  Segment oldest() {
+    return chain.getFirst();
+  }
+
+  Segment newest() {
+    return chain.getLast();
+  }
+
+  boolean newestIsFull() {
+    return newest().end() >= segmentBytes;
+  }
+
+  /** Counts a short segment as a whole one, since its file may be that large. */
+  long totalBytes() {
+    return chain.stream().mapToLong(segment -> Math.max(segmentBytes, segment.end())).sum();
+  }
+
+  /** Starts a new segment. The newest must be synced. */
+  void extend() throws IOException {
+    Segment previous = chain.peekLast();
+    long sequence = previous == null ? 0 : previous.sequence() + 1;
+    Path spare = spares.poll();
+    Path path = spare != null ? spare : pathOf(sequence, SPARE);
+    chain.add(Segment.format(path, sequence, previous == null ? 0 : previous.end()));
+    Files.move(path, pathOf(sequence, LIVE), ATOMIC_MOVE);
+    Folders.force(folder);
+  }
+
+  /** Gives up the oldest segment, which a durable block must have declared unneeded. */
+  void retireOldest() throws IOException {
+    Segment segment = chain.removeFirst();
+    segment.close();
+    Path path = pathOf(segment.sequence(), LIVE);
+    if (spares.size() >= MAX_SPARES || Files.size(path) > 2 * segmentBytes) {
+      Files.delete(path);
+      Folders.force(folder);
+    } else {
+      Path spare = Files.move(path, pathOf(segment.sequence(), SPARE), ATOMIC_MOVE);
+      Folders.force(folder);
+      spares.add(spare);
+    }
+  }
+
+  void close() throws IOException {
+    for (Segment segment : chain) {
+      segment.close();
+    }
+  }
+
+  private Path pathOf(long sequence, String ending) {
+    return folder.resolve("%016x%s".formatted(sequence, ending));
+  }
+
+  private List<Path> filesEnding(String ending) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(path -> path.toString().endsWith(ending)).sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.piecewise.runtime.disk;
+
+import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Encoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * The disks of many machines in one append-only stream, so that a node syncs one file however many
+ * replicas it holds. Keys are indexed in memory. Writing never blocks, and reading a value blocks
+ * only if it has left the page cache.
+ *
+ * <p>A failed write or sync is never retried, since the kernel may have dropped the pages.
+ */
+public final class SharedLog implements DiskStore {
+  /**
+   * @param segmentBytes a file takes no more blocks once it is this large
+   * @param syncDelay added to every sync, for benchmarks
+   */
+  public record Settings(long segmentBytes, Duration syncDelay) {}
+
+  private final Codec codec;
+  private final ThreadLocal<Encoder> encoders;
+  private final Map<String, LogIndex> indexes = new ConcurrentHashMap<>();
+  private final Segments segments;
+  private final GroupCommit log;
+  private final Cleaner cleaner;
+  private final Worker writing;
+  private final Worker cleaning;
+
+  /**
+   * Recovers what the folder holds, cutting off a torn tail.
+   *
+   * @throws DamagedDisk if anything before the tail is damaged
+   */
+  public SharedLog(Path folder, Settings settings, Codec codec, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.codec = codec;
+    encoders = ThreadLocal.withInitial(codec::newEncoder);
+    segments = new Segments(folder, settings.segmentBytes());
+    try {
+      segments.recover((block, bytes) -> Edits.replay(block, bytes, this::indexOf));
+    } catch (IOException | RuntimeException e) {
+      segments.close();
+      throw e;
+    }
+    cleaner = new Cleaner(segments, indexes.values(), settings.segmentBytes());
+    log = new GroupCommit(segments, settings.syncDelay(), cleaner::nudge);
+    writing = new Worker("log-writer", log::run, onFailure);
+    cleaning = new Worker("log-cleaner", () -> cleaner.run(log), onFailure);
+  }
+
+  private LogIndex indexOf(String owner) {
+    return indexes.computeIfAbsent(owner, LogIndex::new);
+  }
+
+  @Override
+  public Disk disk(String owner, Consumer<Object> synced) {
+    return new LogDisk(indexOf(owner), log, codec, encoders::get, synced);
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    log.sync(done);
+  }
+
+  @Override
+  public boolean isCongested() {
+    return log.isCongested();
+  }
+
+  @Override
+  public void close() {
+    cleaner.finish();
+    if (!writing.hasFailed()) {
+      cleaning.join();
+    }
+    log.finish();
+    writing.join();
+    try {
+      segments.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.piecewise.runtime.disk;
+
+import java.util.function.Consumer;
+
+/** A store's background thread. Whatever it throws is fatal to the node. */
+final class Worker {
+  interface Job {
+    void run() throws Exception;
+  }
+
+  private final Thread thread;
+  private volatile boolean failed;
+
+  Worker(String name, Job job, Consumer<Throwable> onFailure) {
+    thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .unstarted(
+                () -> {
+                  try {
+                    job.run();
+                  } catch (Throwable e) {
+                    failed = true;
+                    onFailure.accept(e);
+                  }
+                });
+    thread.start();
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  void join() {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.piecewise.runtime.net;
+
+import dev.piecewise.runtime.codec.Encoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.zip.CRC32C;
+
+/**
+ * The unit of the peer protocol: a length, a checksum, a kind and a payload. The length and the
+ * checksum both cover the kind and the payload.
+ */
+final class Frames {
+  /** The first frame in each direction. Its payload is a {@link Hello}. */
+  static final byte HELLO = 1;
+
+  /** Asks for a {@link #PONG}. */
+  static final byte PING = 2;
+
+  static final byte PONG = 3;
+
+  /** Encoded envelopes, each after its length. */
+  static final byte MESSAGES = 4;
+
+  /** A frame of messages takes no more once it is this large. */
+  static final int FULL_BYTES = 256 << 10;
+
+  static final int MAX_BYTES = 2 * FULL_BYTES + Encoder.MAX_BYTES;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private Frames() {}
+
+  /** A frame for the caller to fill and then {@link #seal}. */
+  static ByteBuf begin(byte kind, int expectedBytes) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(HEADER_BYTES + 1 + expectedBytes)
+        .writerIndex(HEADER_BYTES)
+        .writeByte(kind);
+  }
+
+  static ByteBuf seal(ByteBuf frame) {
+    int length = frame.writerIndex() - HEADER_BYTES;
+    return frame.setInt(0, length).setInt(Integer.BYTES, checksum(frame, HEADER_BYTES, length));
+  }
+
+  static ByteBuf empty(byte kind) {
+    return seal(begin(kind, 0));
+  }
+
+  /**
+   * Takes one frame from a stream.
+   *
+   * @return a view of its kind and payload, or null if it has not all arrived
+   */
+  static ByteBuf take(ByteBuf in, int maxBytes) {
+    if (in.readableBytes() < HEADER_BYTES) {
+      return null;
+    }
+    int start = in.readerIndex();
+    int length = in.getInt(start);
+    if (length < 1 || length > maxBytes) {
+      throw new CorruptedFrameException("a frame claims to have " + length + " bytes");
+    }
+    if (in.readableBytes() < HEADER_BYTES + length) {
+      return null;
+    }
+    if (in.getInt(start + Integer.BYTES) != checksum(in, start + HEADER_BYTES, length)) {
+      throw new CorruptedFrameException("a frame fails its checksum");
+    }
+    return in.skipBytes(HEADER_BYTES).readSlice(length);
+  }
+
+  private static int checksum(ByteBuf buffer, int from, int length) {
+    var checksum = new CRC32C();
+    checksum.update(buffer.nioBuffer(from, length));
+    return (int) checksum.getValue();
+  }
+}

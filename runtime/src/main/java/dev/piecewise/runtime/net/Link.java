@@ -1,0 +1,113 @@
+package dev.piecewise.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection: its handshake, and the frames that arrive on it. Lives on the network thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class Link extends ByteToMessageDecoder {
+  private static final Logger log = LoggerFactory.getLogger(Link.class);
+
+  /** Longer than the pause between an idle peer's pings, so only a dead connection reaches it. */
+  private static final int ABANDONED_SECONDS = 15;
+
+  private final Network network;
+  private final boolean dialled;
+  private Peer peer;
+  private Channel channel;
+  private boolean greeted;
+  private boolean readLately;
+
+  /** The peer is null for a connection that was accepted, until it says who it is. */
+  Link(Network network, Peer peer) {
+    this.network = network;
+    this.peer = peer;
+    this.dialled = peer != null;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (dialled) {
+      channel.writeAndFlush(network.helloTo(peer).toFrame());
+    }
+    var sweep =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                this::closeIfAbandoned, ABANDONED_SECONDS, ABANDONED_SECONDS, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> sweep.cancel(false));
+  }
+
+  private void closeIfAbandoned() {
+    if (!readLately) {
+      channel.close();
+    }
+    readLately = false;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (!channel.isActive()) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
+    if (greeted) {
+      // Part of a frame counts, so that one large message on a slow link raises no suspicion.
+      readLately = true;
+      peer.heardOn(channel);
+    }
+    ByteBuf frame = Frames.take(in, greeted ? Frames.MAX_BYTES : Hello.MAX_BYTES);
+    if (frame == null) {
+      return;
+    }
+    if (!greeted) {
+      greet(Hello.read(frame));
+      return;
+    }
+    switch (frame.readByte()) {
+      case Frames.MESSAGES -> network.arrived(frame);
+      case Frames.PING -> {
+        if (channel.isWritable()) {
+          channel.writeAndFlush(Frames.empty(Frames.PONG), channel.voidPromise());
+        }
+      }
+      case Frames.PONG -> {}
+      default -> throw new CorruptedFrameException("a frame is of an unknown kind");
+    }
+  }
+
+  private void greet(Hello hello) {
+    network.vet(hello);
+    if (!dialled) {
+      peer = network.peer(hello.from());
+      channel.writeAndFlush(network.helloTo(peer).toFrame());
+    } else if (hello.from() != peer.node()) {
+      throw new CorruptedFrameException("it is node " + hello.from() + ", not " + peer.node());
+    }
+    greeted = true;
+    readLately = true;
+    peer.connected(channel);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof VirtualMachineError) {
+      network.fail(cause);
+    } else if (!(cause instanceof IOException)) {
+      network.count("runtime: connections refused");
+      if (network.mayComplain()) {
+        log.warn("Hanging up on {}: {}", context.channel().remoteAddress(), cause.getMessage());
+      }
+    }
+    context.close();
+  }
+}

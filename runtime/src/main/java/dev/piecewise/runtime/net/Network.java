@@ -1,0 +1,287 @@
+package dev.piecewise.runtime.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.codec.MalformedValue;
+import dev.piecewise.runtime.net.Outbox.Parcel;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's links to its peers. They have a thread of their own, so that one write carries what all
+ * the other threads have for a peer, and a busy machine does not delay a heartbeat.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
+public final class Network implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Network.class);
+  private static final Duration TICK = Duration.ofMillis(25);
+
+  /**
+   * @param address where this node listens; it dials from the same host
+   * @param patience how long a ping may go unanswered before the peer is suspected
+   * @param linkDelay added to every message, for benchmarks
+   */
+  public record Settings(
+      String cluster, int node, InetSocketAddress address, Duration patience, Duration linkDelay) {}
+
+  /** The rest of the node. Called on the network thread, apart from {@link #count}. */
+  public interface Listener {
+    /** Whether there is room for more messages. If not, they are dropped. */
+    boolean hasRoom();
+
+    /** Takes a message, which need not be passed on before {@link #flush}. */
+    void receive(Envelope envelope, int encodedBytes);
+
+    void flush();
+
+    /** Repeated at every tick while the node stays suspected and watched. */
+    void suspect(int node);
+
+    void count(String event);
+
+    void fail(Throwable cause);
+  }
+
+  private final Settings settings;
+  private final Codec codec;
+  private final Listener listener;
+  private final EventLoop loop = Transport.newGroup(1, "network").next();
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Set<Peer> unflushed = new LinkedHashSet<>();
+  private final byte[] scratch = new byte[Frames.FULL_BYTES];
+  private boolean flushScheduled;
+  private long nextComplaintNanos = System.nanoTime();
+
+  public Network(Settings settings, Codec codec, Listener listener) {
+    this.settings = settings;
+    this.codec = codec;
+    this.listener = listener;
+  }
+
+  /** Starts to accept connections and to watch peers. */
+  public void listen() throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(Transport.serverChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new Link(Network.this, null));
+                  }
+                })
+            .bind(settings.address())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      InetSocketAddress address = settings.address();
+      throw new IOException(
+          "Cannot listen for peers on %s:%d: %s."
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    loop.scheduleWithFixedDelay(
+        guarded(() -> peers.values().forEach(Peer::tick)), 0, TICK.toNanos(), NANOSECONDS);
+  }
+
+  /** Says where a node listens. */
+  public void meet(int node, InetSocketAddress address) {
+    peer(node).moveTo(address);
+  }
+
+  /** Asks for {@link Listener#suspect}, until a matching {@link #unwatch}. */
+  public void watch(int node) {
+    peer(node).addWatchers(1);
+  }
+
+  public void unwatch(int node) {
+    peer(node).addWatchers(-1);
+  }
+
+  public boolean isSuspected(int node) {
+    return peer(node).isSuspected();
+  }
+
+  public Outbox newOutbox() {
+    return new Outbox(this, codec.newEncoder());
+  }
+
+  @Override
+  public void close() {
+    loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  Peer peer(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      return peer;
+    }
+    int ticks = (int) Math.max(1, settings.patience().dividedBy(TICK));
+    return peers.computeIfAbsent(node, _ -> new Peer(this, node, ticks));
+  }
+
+  /** Takes sealed frames from any thread. */
+  void dispatch(List<Parcel> parcels) {
+    var admitted = new ArrayList<Parcel>(parcels.size());
+    for (Parcel parcel : parcels) {
+      if (parcel.peer().reserve(parcel.frame().readableBytes())) {
+        admitted.add(parcel);
+      } else {
+        parcel.frame().release();
+        count("runtime: frames dropped for a slow peer");
+      }
+    }
+    Runnable send = guarded(() -> send(admitted));
+    if (settings.linkDelay().isZero()) {
+      loop.execute(send);
+    } else {
+      loop.schedule(send, settings.linkDelay().toNanos(), NANOSECONDS);
+    }
+  }
+
+  private void send(List<Parcel> parcels) {
+    for (Parcel parcel : parcels) {
+      parcel.peer().send(parcel.frame());
+      unflushed.add(parcel.peer());
+    }
+    flushSoon();
+  }
+
+  void arrived(ByteBuf messages) {
+    if (!listener.hasRoom()) {
+      count("runtime: frames dropped while congested");
+      return;
+    }
+    flushSoon();
+    int end = messages.readableBytes();
+    byte[] bytes = end <= scratch.length ? scratch : new byte[end];
+    int base = messages.readerIndex();
+    messages.getBytes(base, bytes, 0, end);
+    while (messages.isReadable()) {
+      int length = messages.readInt();
+      int offset = messages.readerIndex() - base;
+      messages.skipBytes(length);
+      deliver(bytes, offset, length);
+    }
+  }
+
+  /** A message from a newer version may be unreadable. Losing it is what a remote link may do. */
+  private void deliver(byte[] bytes, int offset, int length) {
+    try {
+      if (codec.decode(bytes, offset, length) instanceof Envelope envelope && fits(envelope)) {
+        listener.receive(envelope, length);
+        return;
+      }
+    } catch (MalformedValue e) {
+      if (mayComplain()) {
+        log.warn("Dropping a message: {}", e.getMessage());
+      }
+    }
+    count("runtime: unreadable messages");
+  }
+
+  private boolean fits(Envelope envelope) {
+    return envelope.to() != null
+        && envelope.to().node() == settings.node()
+        && envelope.to().face().messages().isInstance(envelope.message());
+  }
+
+  /** Flushes once the reads and tasks that are already waiting have been handled. */
+  private void flushSoon() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(guarded(this::flush));
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    listener.flush();
+    unflushed.forEach(Peer::flush);
+    unflushed.clear();
+  }
+
+  Channel dial(Peer peer, InetSocketAddress address) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Transport.channel())
+        .option(ChannelOption.TCP_NODELAY, true)
+        .handler(new Link(this, peer))
+        .connect(address, new InetSocketAddress(settings.address().getAddress(), 0))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .channel();
+  }
+
+  Hello helloTo(Peer peer) {
+    return new Hello(settings.cluster(), settings.node(), peer.node());
+  }
+
+  void vet(Hello hello) {
+    if (!hello.cluster().equals(settings.cluster())) {
+      throw new CorruptedFrameException("it belongs to another cluster");
+    }
+    if (hello.to() != settings.node() || hello.from() == settings.node()) {
+      throw new CorruptedFrameException(
+          "it is node " + hello.from() + ", looking for node " + hello.to());
+    }
+  }
+
+  /** True at most once a second, so that a confused peer cannot fill the disk with warnings. */
+  boolean mayComplain() {
+    long now = System.nanoTime();
+    if (now - nextComplaintNanos < 0) {
+      return false;
+    }
+    nextComplaintNanos = now + SECONDS.toNanos(1);
+    return true;
+  }
+
+  void suspect(int node) {
+    listener.suspect(node);
+  }
+
+  void count(String event) {
+    listener.count(event);
+  }
+
+  void fail(Throwable cause) {
+    listener.fail(cause);
+  }
+
+  /** Netty would log a task's exception and carry on, with this node half alive. */
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        if (!loop.isShuttingDown()) {
+          fail(e);
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,192 @@
+package dev.piecewise.runtime.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Another node: the connection to it, what waits to be sent there, and whether it seems alive.
+ * Fields that are neither atomic nor volatile belong to the network thread.
+ *
+ * <p>Either side dials when it has a reason to, and both use the newest connection. If two dials
+ * cross, each side may settle on a different one, which is harmless.
+ *
+ * <p>Silence is counted in ticks, not read off a clock, so a node that was itself paused does not
+ * wake up to suspect everyone.
+ */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // A failed write closes its channel, which is watched.
+final class Peer {
+  /** Beyond this, frames are dropped. A single larger frame passes if nothing else waits. */
+  static final long MAX_UNSENT_BYTES = 64 << 20;
+
+  private static final int PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 200;
+
+  /** TCP backs off for a long time after a cut, so a new connection heals sooner than the old. */
+  private static final int HANG_UP_TICKS = 40;
+
+  private final Network network;
+  private final int node;
+  private final int suspicionTicks;
+  private final AtomicInteger watchers = new AtomicInteger();
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private final List<ByteBuf> waiting = new ArrayList<>();
+  private volatile InetSocketAddress address;
+  private volatile boolean suspected;
+
+  /** Has finished its handshake. */
+  private Channel current;
+
+  /** Has not. */
+  private Channel dialling;
+
+  private boolean sentSinceHeard;
+  private int quietTicks;
+
+  /** Since the ping or dial that has had no answer; 0 if there is none. */
+  private int unansweredTicks;
+
+  Peer(Network network, int node, int suspicionTicks) {
+    this.network = network;
+    this.node = node;
+    this.suspicionTicks = suspicionTicks;
+  }
+
+  int node() {
+    return node;
+  }
+
+  void moveTo(InetSocketAddress newAddress) {
+    address = newAddress;
+  }
+
+  void addWatchers(int change) {
+    watchers.addAndGet(change);
+  }
+
+  boolean isSuspected() {
+    return suspected;
+  }
+
+  /** Claims room for a frame that is about to be sent. Any thread may. */
+  boolean reserve(int bytes) {
+    if (unsentBytes.get() >= MAX_UNSENT_BYTES) {
+      return false;
+    }
+    unsentBytes.addAndGet(bytes);
+    return true;
+  }
+
+  /** Sends, at the next {@link #flush}, a frame for which room was reserved. */
+  void send(ByteBuf frame) {
+    sentSinceHeard = true;
+    if (current != null) {
+      int bytes = frame.readableBytes();
+      current.write(frame).addListener(_ -> unsentBytes.addAndGet(-bytes));
+      return;
+    }
+    waiting.add(frame);
+    // A peer that refused is dialled again by the next tick, not by every message.
+    if (dialling == null && !suspected) {
+      dial();
+    }
+  }
+
+  void flush() {
+    if (current != null) {
+      current.flush();
+    }
+  }
+
+  void connected(Channel channel) {
+    if (channel.equals(dialling)) {
+      dialling = null;
+    }
+    Channel replaced = current;
+    current = channel;
+    if (replaced != null && !replaced.isWritable()) {
+      // Its backlog would count against the new connection until it timed out.
+      replaced.close();
+    }
+    channel.closeFuture().addListener(_ -> closed(channel));
+    heardOn(channel);
+    waiting.forEach(this::send);
+    waiting.clear();
+    flush();
+  }
+
+  void heardOn(Channel channel) {
+    if (channel.equals(current)) {
+      quietTicks = 0;
+      unansweredTicks = 0;
+      sentSinceHeard = false;
+      suspected = false;
+    }
+  }
+
+  void tick() {
+    boolean wanted = watchers.get() > 0 || sentSinceHeard;
+    Channel channel = current != null ? current : dialling;
+    quietTicks++;
+    if (channel == null) {
+      if (wanted) {
+        dial();
+      }
+    } else if (unansweredTicks > 0) {
+      unansweredTicks++;
+      suspected |= unansweredTicks > suspicionTicks;
+      if (unansweredTicks > suspicionTicks + HANG_UP_TICKS) {
+        channel.close();
+      }
+    } else if (quietTicks >= (wanted ? PING_TICKS : IDLE_PING_TICKS)) {
+      unansweredTicks = 1;
+      channel.writeAndFlush(Frames.empty(Frames.PING), channel.voidPromise());
+    }
+    if (suspected && watchers.get() > 0) {
+      network.suspect(node);
+    }
+  }
+
+  private void dial() {
+    if (address == null) {
+      giveUp();
+      return;
+    }
+    Channel channel = network.dial(this, address);
+    dialling = channel;
+    unansweredTicks = 1;
+    channel.closeFuture().addListener(_ -> closed(channel));
+  }
+
+  private void closed(Channel channel) {
+    if (channel.equals(current)) {
+      current = null;
+      unansweredTicks = 1;
+    } else if (channel.equals(dialling)) {
+      dialling = null;
+    } else {
+      return;
+    }
+    if (current == null) {
+      giveUp();
+    }
+  }
+
+  private void giveUp() {
+    for (ByteBuf frame : waiting) {
+      unsentBytes.addAndGet(-frame.readableBytes());
+      frame.release();
+    }
+    waiting.clear();
+    sentSinceHeard = false;
+    if (!suspected) {
+      suspected = true;
+      network.suspect(node);
+    }
+  }
+}
