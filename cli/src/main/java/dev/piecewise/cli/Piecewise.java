@@ -1,5 +1,7 @@
 package dev.piecewise.cli;
 
+import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -18,15 +20,33 @@ public final class Piecewise {
   private Piecewise() {}
 
   public static void main(String[] arguments) {
-    var commandLine = new CommandLine(new Piecewise());
-    commandLine.setExecutionExceptionHandler(
-        (failure, command, _) -> {
-          if (!(failure instanceof Exit exit)) {
-            throw failure;
-          }
-          command.getErr().println("piecewise: " + exit.getMessage());
-          return exit.code();
-        });
-    System.exit(commandLine.execute(arguments));
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Piecewise())
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Durations::parse)
+        .setParameterExceptionHandler(
+            (mistake, arguments) -> {
+              CommandLine verb = mistake.getCommandLine();
+              if (arguments.length == 0) {
+                verb.usage(verb.getErr());
+                return Exit.BAD_INPUT;
+              }
+              return end(verb, Exit.BAD_INPUT, mistake.getMessage() + " (see --help).");
+            })
+        .setExecutionExceptionHandler(
+            (failure, verb, _) ->
+                switch (failure) {
+                  case Exit exit -> end(verb, exit.code(), exit.getMessage());
+                  case IOException _ -> end(verb, Exit.FAILED, failure + ".");
+                  default -> throw failure;
+                });
+  }
+
+  private static int end(CommandLine verb, int code, String sentence) {
+    verb.getErr().println("piecewise: " + sentence);
+    return code;
   }
 }
