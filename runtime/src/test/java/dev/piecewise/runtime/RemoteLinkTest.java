@@ -1,0 +1,180 @@
+package dev.piecewise.runtime;
+
+import static dev.piecewise.runtime.Puppet.ON_LOOP;
+import static dev.piecewise.runtime.Stage.ask;
+import static dev.piecewise.runtime.Stage.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two real nodes. */
+@Timeout(120)
+class RemoteLinkTest {
+  private static final Ref<Object> HERE = ON_LOOP.at(0);
+  private static final Ref<Object> THERE = ON_LOOP.at(1);
+
+  /** So long that only a closed socket can raise suspicion. */
+  private static final Duration PATIENT = Duration.ofHours(1);
+
+  private Stage stage;
+
+  @BeforeEach
+  void setUp(@TempDir Path folder) {
+    stage = new Stage(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    stage.close();
+  }
+
+  private Node startPatient(Ref<Object> root) {
+    return stage.start(stage.settings(root.node()).patience(PATIENT), root);
+  }
+
+  @Test
+  void aHealthyLinkLosesNothingEvenWhenBothSidesDialAtOnce() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node there = startPatient(THERE);
+    int each = 10_000;
+    for (int i = 0; i < each; i++) {
+      here.send(THERE, i);
+      there.send(HERE, i);
+    }
+    var heard = new HashSet<Puppet.Heard>();
+    for (int i = 0; i < 2 * each; i++) {
+      assertThat(heard.add(stage.next())).isTrue();
+    }
+  }
+
+  @Test
+  void aMessageOfTensOfMebibytesArrivesWhole() throws InterruptedException {
+    Node here = startPatient(HERE);
+    startPatient(THERE);
+    var bytes = new byte[50 << 20];
+    new Random(1).nextBytes(bytes);
+    here.send(THERE, Bytes.wrap(bytes));
+    assertThat(Bytes.wrap(bytes).equals(stage.next().input())).isTrue();
+  }
+
+  @Test
+  void aClosedSocketRaisesSuspicionOnceAndARestartClearsIt() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node there = startPatient(THERE);
+    tell(here, HERE, context -> context.onSuspicion(1, "suspected"));
+    here.send(THERE, "hello");
+    stage.expect("hello");
+
+    there.close();
+    stage.expect("suspected");
+    tell(here, HERE, context -> context.onSuspicion(1, "still suspected"));
+    stage.expect("still suspected");
+
+    there = startPatient(THERE);
+    there.send(HERE, "back");
+    stage.expect("back");
+    assertThat(here.isSuspected(1)).isFalse();
+    here.send(THERE, "welcome");
+    stage.expect("welcome");
+  }
+
+  @Test
+  void aSenderReconnectsByItself() throws InterruptedException {
+    Node here = startPatient(HERE);
+    here.send(THERE, "anyone?");
+    await(() -> here.isSuspected(1));
+    startPatient(THERE);
+    await(
+        () -> {
+          here.send(THERE, "anyone?");
+          return !stage.heard.isEmpty();
+        });
+  }
+
+  @Test
+  void anIdlePeerAnswersPingsAndIsNotSuspected() throws InterruptedException {
+    Node here = stage.start(stage.settings(0).patience(Duration.ofSeconds(2)), HERE);
+    startPatient(THERE);
+    tell(here, HERE, context -> context.onSuspicion(1, "suspected"));
+    tell(here, HERE, context -> context.setTimer("the end", Duration.ofSeconds(3)));
+    stage.expect("the end");
+  }
+
+  @Test
+  void aSilentPeerIsSuspectedHavingBeenDialledFromTheNodesOwnAddress() throws Exception {
+    try (ServerSocket silent = listenAsNodeOne()) {
+      Node here = stage.start(stage.settings(0), HERE);
+      tell(here, HERE, context -> context.onSuspicion(1, "suspected"));
+      try (Socket dialled = silent.accept()) {
+        assertThat(dialled.getInetAddress()).isEqualTo(stage.addresses.get(0).getAddress());
+        stage.expect("suspected");
+      }
+    }
+  }
+
+  @Test
+  void whatAPeerDoesNotTakeIsDroppedNotHoarded() throws Exception {
+    try (var _ = listenAsNodeOne()) {
+      Node here = startPatient(HERE);
+      Bytes mebibyte = Bytes.wrap(new byte[1 << 20]);
+      for (int i = 0; i < 100; i++) {
+        here.send(THERE, mebibyte);
+      }
+      await(() -> here.marks().getOrDefault("runtime: frames dropped for a slow peer", 0L) == 36);
+    }
+  }
+
+  @Test
+  void aCongestedNodeDropsRemoteMessagesAndRecovers() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node there = startPatient(THERE);
+    var stuck = new Semaphore(0);
+    tell(there, THERE, _ -> stuck.acquireUninterruptibly());
+    Bytes mebibyte = Bytes.wrap(new byte[1 << 20]);
+    await(
+        () -> {
+          here.send(THERE, mebibyte);
+          return there.marks().containsKey("runtime: frames dropped while congested");
+        });
+    assertThat(there.isCongested()).isTrue();
+    stuck.release();
+    ask(there, THERE, _ -> true);
+    assertThat(there.isCongested()).isFalse();
+  }
+
+  @Test
+  void anotherClustersNodeIsRefused() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node stranger = stage.start(stage.settings("another cluster", 1, "node1"), THERE);
+    stranger.send(HERE, "hello");
+    await(() -> here.marks().containsKey("runtime: connections refused"));
+    assertThat(stage.heard).isEmpty();
+  }
+
+  private ServerSocket listenAsNodeOne() throws IOException {
+    var socket = new ServerSocket();
+    socket.bind(stage.addresses.get(1));
+    return socket;
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+}

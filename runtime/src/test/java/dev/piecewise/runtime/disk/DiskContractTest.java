@@ -1,0 +1,145 @@
+package dev.piecewise.runtime.disk;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What {@link Disk} promises, and the checker assumes, asked of both real stores. */
+@ParameterizedClass
+@EnumSource(StoreKind.class)
+@Timeout(120)
+class DiskContractTest {
+  @Parameter StoreKind kind;
+  @TempDir Path folder;
+
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void nothingFailedInTheBackground() {
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void readsSeeEveryEarlierWriteOfTheirOwnerAndNoOneElses() throws IOException {
+    var random = new SplittableRandom(1);
+    List<String> owners = DoomedWriter.OWNERS;
+    List<Script> scripts = owners.stream().map(owner -> new Script(owner, 0)).toList();
+    for (int life = 0; life < 5; life++) {
+      try (DiskStore store = kind.open(folder, failures::add)) {
+        List<Disk> disks = owners.stream().map(owner -> store.disk(owner, _ -> {})).toList();
+        for (int step = 0; step < 3000; step++) {
+          int owner = random.nextInt(owners.size());
+          Disk disk = disks.get(owner);
+          Script script = scripts.get(owner);
+          Bytes from = Script.anyKey(random);
+          Bytes to = Script.anyKey(random);
+          int limit = random.nextInt(20);
+          assertThat(disk.get(from)).isEqualTo(script.get(from));
+          assertThat(disk.scan(from, to, limit)).isEqualTo(script.scan(from, to, limit));
+          disk.write(script.next());
+          if (random.nextInt(20) == 0) {
+            disk.sync(step);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void syncsFinishInTheOrderAskedWithOrWithoutWrites() throws Exception {
+    var finished = new LinkedBlockingQueue<Object>();
+    try (DiskStore store = kind.open(folder, failures::add)) {
+      Disk disk = store.disk("owner", finished::add);
+      for (int i = 0; i < 1000; i++) {
+        if (i % 3 == 1) {
+          disk.put(Bytes.of("key"), i);
+        }
+        disk.sync(i);
+      }
+      for (int i = 0; i < 1000; i++) {
+        assertThat(finished.poll(60, SECONDS)).isEqualTo(i);
+      }
+    }
+  }
+
+  @Test
+  void aValueOfTensOfMebibytesSurvives() throws IOException {
+    var value = new byte[30 << 20];
+    new Random(1).nextBytes(value);
+    try (DiskStore store = kind.open(folder, failures::add)) {
+      store.disk("owner", _ -> {}).put(Bytes.EMPTY, Bytes.wrap(value));
+    }
+    try (DiskStore store = kind.open(folder, failures::add)) {
+      assertThat(Bytes.wrap(value).equals(store.disk("owner", _ -> {}).get(Bytes.EMPTY))).isTrue();
+    }
+  }
+
+  @Test
+  void aKillKeepsWhatWasSyncedAndAPrefixOfWholeWrites() throws Exception {
+    var random = new Random(1);
+    for (int life = 0; life < 8; life++) {
+      Map<String, Long> synced = writeUntilKilled(1 + random.nextInt(600));
+      try (DiskStore store = kind.open(folder, failures::add)) {
+        for (String owner : DoomedWriter.OWNERS) {
+          Disk disk = store.disk(owner, _ -> {});
+          long kept = Script.countOn(disk);
+          assertThat(kept).isGreaterThanOrEqualTo(synced.getOrDefault(owner, 0L));
+          assertThat(Script.rowsOn(disk)).isEqualTo(new Script(owner, kept).rows());
+        }
+      }
+    }
+  }
+
+  /** Returns the last sync that each owner was told of. */
+  private Map<String, Long> writeUntilKilled(int syncs) throws IOException, InterruptedException {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp",
+                System.getProperty("java.class.path"),
+                DoomedWriter.class.getName(),
+                kind.name(),
+                folder.toString())
+            .redirectErrorStream(true)
+            .start();
+    var synced = new HashMap<String, Long>();
+    try (BufferedReader lines = child.inputReader()) {
+      int seen = 0;
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        assertThat(line).matches("\\S+ \\d+");
+        String[] words = line.split(" ", 2);
+        synced.put(words[0], Long.parseLong(words[1]));
+        if (++seen == syncs) {
+          // Unlike the process's own method, this leaves its output open to be read to the end.
+          child.toHandle().destroyForcibly();
+        }
+      }
+    } finally {
+      child.destroyForcibly();
+    }
+    assertThat(child.waitFor()).as("killed by signal 9").isEqualTo(128 + 9);
+    return synced;
+  }
+}
