@@ -2,11 +2,11 @@ package dev.piecewise.runtime;
 
 /** A node cannot start. The message is one sentence for its operator. */
 public final class StartRefused extends RuntimeException {
-  StartRefused(String sentence) {
+  public StartRefused(String sentence) {
     super(sentence);
   }
 
-  StartRefused(String sentence, Throwable cause) {
+  public StartRefused(String sentence, Throwable cause) {
     super(sentence, cause);
   }
 }
