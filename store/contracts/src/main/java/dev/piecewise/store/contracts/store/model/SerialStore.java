@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** The data and the ids on record, as one thread with no faults would keep them. */
-final class SerialStore {
+public final class SerialStore {
   private record Outcome(RunOnce transaction, Answer answer) {}
 
   private final TreeMap<Bytes, Cell> cells;
@@ -21,15 +21,15 @@ final class SerialStore {
   /** Deadlines up to this one have passed for good, since an id with one was forgotten. */
   private long passedMillis = Long.MIN_VALUE;
 
-  SerialStore(Map<Bytes, Cell> opening) {
+  public SerialStore(Map<Bytes, Cell> opening) {
     cells = new TreeMap<>(opening);
   }
 
-  Cell cell(Bytes key) {
+  public Cell cell(Bytes key) {
     return cells.getOrDefault(key, Cell.ABSENT);
   }
 
-  Answer run(List<Op> ops) {
+  public Answer run(List<Op> ops) {
     return switch (Meaning.run(ops, this::cell)) {
       case Meaning.FailedAt failed -> new Answer.Declined(failed.index(), failed.why());
       case Meaning.AllHeld held -> {
@@ -40,7 +40,7 @@ final class SerialStore {
   }
 
   /** The answer to a transaction that must not run, if it is one. */
-  Optional<Answer> refusal(RunOnce transaction) {
+  public Optional<Answer> refusal(RunOnce transaction) {
     Outcome outcome = outcomes.get(transaction.id());
     if (outcome != null) {
       boolean same = outcome.transaction().ops().equals(transaction.ops());
@@ -51,12 +51,12 @@ final class SerialStore {
         : Optional.empty();
   }
 
-  Answer record(RunOnce transaction, Answer answer) {
+  public Answer record(RunOnce transaction, Answer answer) {
     outcomes.put(transaction.id(), new Outcome(transaction, answer));
     return answer;
   }
 
-  Answer status(Bytes id) {
+  public Answer status(Bytes id) {
     return outcomes.containsKey(id) ? outcomes.get(id).answer() : new Answer.Unknown();
   }
 
