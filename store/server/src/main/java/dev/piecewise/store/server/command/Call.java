@@ -1,0 +1,40 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
+
+/** One command from a client, reduced to what decides its order and its effect. */
+public sealed interface Call extends Parsed {
+  /** GET, SET and their like: operations that run together. */
+  record Data(List<Op> ops, Shape shape) implements Call {}
+
+  /** MSETNX, the one command where what happens to a key depends on other keys. */
+  record SetAllIfAbsent(List<Op.Set> sets) implements Call {}
+
+  /** TXN and TXN.STATUS, which may run together with their neighbours of the same kind. */
+  record Concurrent(Command command) implements Call {}
+
+  /** SCAN, DBSIZE and FLUSHALL. A scan shows only the keys that match. */
+  record Keyspace(Command command, Glob match) implements Call {}
+
+  record Watch(List<Bytes> keys) implements Call {}
+
+  enum Control implements Call {
+    MULTI,
+    EXEC,
+    DISCARD,
+    UNWATCH
+  }
+
+  /** A command that needs no store, such as PING. */
+  record Local(Reply reply) implements Call {}
+
+  /** A command with a bad argument. Redis finds that out when it runs, so MULTI queues it. */
+  record Failing(Reply.Problem problem) implements Call {}
+
+  /** A command that is unknown, too large, or has too few or too many arguments. */
+  record Refused(Reply.Problem problem) implements Call {}
+}

@@ -1,0 +1,101 @@
+package dev.piecewise.store.server.command;
+
+import static dev.piecewise.store.server.command.DataCommands.decrement;
+import static dev.piecewise.store.server.command.DataCommands.eachKey;
+import static dev.piecewise.store.server.command.DataCommands.increment;
+import static dev.piecewise.store.server.command.Signature.Keys.NONE;
+import static dev.piecewise.store.server.command.Signature.Keys.READS_ALL;
+import static dev.piecewise.store.server.command.Signature.Keys.READS_ONE;
+import static dev.piecewise.store.server.command.Signature.Keys.WRITES_ALL;
+import static dev.piecewise.store.server.command.Signature.Keys.WRITES_ONE;
+import static dev.piecewise.store.server.command.Signature.Keys.WRITES_OTHERS;
+import static dev.piecewise.store.server.command.Signature.Keys.WRITES_PAIRS;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.server.resp.Reply;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Every command that a node understands. Safe to share between threads. */
+public final class CommandTable {
+  private final Map<String, Signature> signatures = new LinkedHashMap<>();
+  private final Catalogue catalogue;
+
+  /** The {@code retention} and the {@code clock} limit how far off a TXN's deadline may be. */
+  public CommandTable(boolean allowFlush, Duration retention, InstantSource clock) {
+    add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, Shape.FIRST_VALUE));
+    add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, Shape.ALL_VALUES));
+    add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, Shape.SUM));
+    add("type", 2, READS_ONE, in -> eachKey(in, Op.Exists::new, Shape.TYPE_NAME));
+    add("strlen", 2, READS_ONE, in -> eachKey(in, Op.Length::new, Shape.SUM));
+    add("set", -3, WRITES_ONE, DataCommands::set);
+    add("setnx", 3, WRITES_ONE, DataCommands::setIfAbsent);
+    add("getset", 3, WRITES_ONE, DataCommands::getAndSet);
+    add("getdel", 2, WRITES_ONE, DataCommands::getAndDelete);
+    add("del", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, Shape.SUM));
+    add("unlink", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, Shape.SUM));
+    add("append", 3, WRITES_ONE, DataCommands::append);
+    add("incr", 2, WRITES_ONE, in -> increment(in.key(), 1));
+    add("incrby", 3, WRITES_ONE, in -> increment(in.key(), in.integer()));
+    add("decr", 2, WRITES_ONE, in -> decrement(in.key(), 1));
+    add("decrby", 3, WRITES_ONE, in -> decrement(in.key(), in.integer()));
+    add("mset", -3, WRITES_PAIRS, DataCommands::setAll);
+    add("msetnx", -3, WRITES_PAIRS, DataCommands::setAllIfAbsent);
+
+    add("multi", 1, NONE, _ -> Call.Control.MULTI);
+    add("exec", 1, NONE, _ -> Call.Control.EXEC);
+    add("discard", 1, NONE, _ -> Call.Control.DISCARD);
+    add("watch", -2, READS_ALL, in -> new Call.Watch(in.each(Arguments::key)));
+    add("unwatch", 1, NONE, _ -> Call.Control.UNWATCH);
+    add("txn", -4, WRITES_OTHERS, new TransactionCommands(retention, clock)::run);
+    add("txn.status", 2, NONE, TransactionCommands::status);
+
+    add("scan", -2, NONE, KeyspaceCommands::scan);
+    add("dbsize", 1, NONE, _ -> KeyspaceCommands.size());
+    add("flushall", -1, WRITES_OTHERS, in -> KeyspaceCommands.flush(in, allowFlush));
+
+    add("ping", -1, NONE, SessionCommands::ping);
+    add("echo", 2, NONE, SessionCommands::echo);
+    add("quit", -1, NONE, _ -> new Parsed.Goodbye(Reply.OK));
+    add("hello", -1, NONE, SessionCommands::hello);
+    add("auth", -2, NONE, SessionCommands::auth);
+    add("select", 2, NONE, SessionCommands::select);
+    add("client", -2, NONE, SessionCommands::client);
+    add("info", -1, NONE, SessionCommands::info);
+    add("command", -1, NONE, this::describe);
+    add("config", -3, NONE, SessionCommands::config);
+    add("piecewise", -2, NONE, in -> new Parsed.Admin(in.each(Arguments::word)));
+    catalogue = new Catalogue(signatures.values());
+  }
+
+  /** Never fails: a request that makes no sense becomes a call that is answered with an error. */
+  public Parsed parse(List<Bytes> words) {
+    var in = new Arguments(words);
+    Signature signature = signatures.get(in.name());
+    if (signature == null) {
+      return new Call.Refused(in.unknownCommand());
+    }
+    if (!signature.admits(words.size())) {
+      return new Call.Refused(Problems.wrongArity(signature.name()));
+    }
+    try {
+      return signature.parser().apply(in);
+    } catch (Misuse misuse) {
+      return misuse.call();
+    }
+  }
+
+  private void add(
+      String name, int arity, Signature.Keys keys, Function<Arguments, Parsed> parser) {
+    signatures.put(name, new Signature(name, arity, keys, parser));
+  }
+
+  private Call describe(Arguments in) {
+    return new Call.Local(catalogue.answer(in));
+  }
+}

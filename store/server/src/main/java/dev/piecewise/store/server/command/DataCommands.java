@@ -1,0 +1,95 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import java.util.List;
+import java.util.function.Function;
+
+/** The commands that read and write keys, as operations of the store. */
+final class DataCommands {
+  private DataCommands() {}
+
+  /** A command that does the same to each of its keys. */
+  static Call eachKey(Arguments in, Function<Bytes, Op> op, Shape shape) {
+    return new Call.Data(Limits.within(in.each(rest -> op.apply(rest.key()))), shape);
+  }
+
+  static Call set(Arguments in) {
+    Bytes key = in.key();
+    Bytes value = in.word();
+    boolean ifAbsent = false;
+    boolean ifPresent = false;
+    boolean get = false;
+    while (in.hasMore()) {
+      switch (in.name()) {
+        case "nx" -> ifAbsent = true;
+        case "xx" -> ifPresent = true;
+        case "get" -> get = true;
+        // No key has a time to live, so there is none to lose.
+        case "keepttl" -> {}
+        case "ex", "px", "exat", "pxat" -> throw Misuse.failing("keys do not expire in Piecewise");
+        default -> throw Misuse.failing(Problems.SYNTAX);
+      }
+    }
+    if (ifAbsent && ifPresent) {
+      throw Misuse.failing(Problems.SYNTAX);
+    }
+    Op write =
+        ifAbsent
+            ? new Op.SetIfAbsent(key, value)
+            : ifPresent ? new Op.SetIfPresent(key, value) : new Op.Set(key, value);
+    return get
+        ? afterGet(write)
+        : one(write, ifAbsent || ifPresent ? Shape.OK_IF_WRITTEN : Shape.OK);
+  }
+
+  static Call setIfAbsent(Arguments in) {
+    return one(new Op.SetIfAbsent(in.key(), in.word()), Shape.SUM);
+  }
+
+  static Call getAndSet(Arguments in) {
+    return afterGet(new Op.Set(in.key(), in.word()));
+  }
+
+  static Call getAndDelete(Arguments in) {
+    return afterGet(new Op.Delete(in.key()));
+  }
+
+  static Call append(Arguments in) {
+    return one(new Op.Append(in.key(), in.word()), Shape.SUM);
+  }
+
+  static Call increment(Bytes key, long delta) {
+    return one(new Op.Increment(key, delta), Shape.SUM);
+  }
+
+  static Call decrement(Bytes key, long delta) {
+    if (delta == Long.MIN_VALUE) {
+      throw Misuse.failing("decrement would overflow");
+    }
+    return increment(key, -delta);
+  }
+
+  static Call setAll(Arguments in) {
+    return new Call.Data(List.copyOf(pairs(in, "mset")), Shape.OK);
+  }
+
+  static Call setAllIfAbsent(Arguments in) {
+    return new Call.SetAllIfAbsent(pairs(in, "msetnx"));
+  }
+
+  private static List<Op.Set> pairs(Arguments in, String command) {
+    if (in.left() % 2 != 0) {
+      throw Misuse.failing(Problems.wrongArity(command));
+    }
+    return Limits.within(in.each(rest -> new Op.Set(rest.key(), rest.word())));
+  }
+
+  private static Call one(Op op, Shape shape) {
+    return new Call.Data(List.of(op), shape);
+  }
+
+  private static Call afterGet(Op write) {
+    return new Call.Data(List.of(new Op.Get(write.key()), write), Shape.FIRST_VALUE);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+
+/** A pattern for SCAN: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and {@code \} to quote. */
+public record Glob(Bytes pattern) {
+  public static final Glob EVERYTHING = new Glob(Bytes.of("*"));
+
+  /** An empty class matches no byte, so this matches no key. */
+  static final Glob NOTHING = new Glob(Bytes.of("[]"));
+
+  private static final int MISMATCH = -1;
+
+  /** Only the latest star is ever retried, so no pattern takes exponential time. */
+  public boolean matches(Bytes key) {
+    int position = 0;
+    int index = 0;
+    int afterStar = MISMATCH;
+    int starEnd = 0;
+    while (index < key.length()) {
+      if (isAt(position, '*')) {
+        afterStar = ++position;
+        starEnd = index;
+        continue;
+      }
+      position = step(position, key.at(index++));
+      if (position == MISMATCH) {
+        if (afterStar == MISMATCH) {
+          return false;
+        }
+        position = afterStar;
+        index = ++starEnd;
+      }
+    }
+    while (isAt(position, '*')) {
+      position++;
+    }
+    return position == pattern.length();
+  }
+
+  /** The position after the element at {@code position}, if that matches one byte. */
+  private int step(int position, int wanted) {
+    if (position == pattern.length()) {
+      return MISMATCH;
+    }
+    if (isAt(position, '?')) {
+      return position + 1;
+    }
+    if (isAt(position, '[')) {
+      return stepOverClass(position + 1, wanted);
+    }
+    int literal = isQuote(position) ? position + 1 : position;
+    return pattern.at(literal) == wanted ? literal + 1 : MISMATCH;
+  }
+
+  private int stepOverClass(int start, int wanted) {
+    boolean negated = isAt(start, '^');
+    boolean found = false;
+    int position = negated ? start + 1 : start;
+    while (position < pattern.length() && !isAt(position, ']')) {
+      if (isQuote(position)) {
+        found |= pattern.at(position + 1) == wanted;
+        position += 2;
+      } else if (position + 2 < pattern.length() && isAt(position + 1, '-')) {
+        int one = pattern.at(position);
+        int other = pattern.at(position + 2);
+        found |= Math.min(one, other) <= wanted && wanted <= Math.max(one, other);
+        position += 3;
+      } else {
+        found |= pattern.at(position++) == wanted;
+      }
+    }
+    return found != negated ? Math.min(position + 1, pattern.length()) : MISMATCH;
+  }
+
+  private boolean isQuote(int position) {
+    return isAt(position, '\\') && position + 1 < pattern.length();
+  }
+
+  private boolean isAt(int position, char special) {
+    return position < pattern.length() && pattern.at(position) == special;
+  }
+}

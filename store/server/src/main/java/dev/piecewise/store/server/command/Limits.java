@@ -1,0 +1,66 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
+import java.util.Optional;
+
+/** How large a key and a transaction may be. */
+public final class Limits {
+  public static final int KEY_BYTES = 1 << 10;
+  public static final int TRANSACTION_KEYS = 1_000;
+  public static final int TRANSACTION_BYTES = 8 << 20;
+
+  /** A key may be named many times, so the number of keys does not bound the work. */
+  public static final int TRANSACTION_OPS = 16_384;
+
+  private Limits() {}
+
+  /** The bytes of an operation's key and value. */
+  public static long bytesOf(Op op) {
+    Bytes value =
+        switch (op) {
+          case Op.Set set -> set.value();
+          case Op.SetIfAbsent set -> set.value();
+          case Op.SetIfPresent set -> set.value();
+          case Op.Append append -> append.tail();
+          case Op.IfEquals test -> test.value();
+          default -> Bytes.EMPTY;
+        };
+    return (long) op.key().length() + value.length();
+  }
+
+  public static long bytesOf(List<? extends Op> ops) {
+    long bytes = 0;
+    for (Op op : ops) {
+      bytes += bytesOf(op);
+    }
+    return bytes;
+  }
+
+  /** The limit that a transaction of this size breaks, if any. */
+  public static Optional<Reply.Problem> brokenBy(long keys, long ops, long bytes) {
+    if (keys > TRANSACTION_KEYS) {
+      return Optional.of(Reply.error("transaction has more than 1000 keys"));
+    }
+    if (ops > TRANSACTION_OPS) {
+      return Optional.of(Reply.error("transaction has more than 16384 operations"));
+    }
+    if (bytes > TRANSACTION_BYTES) {
+      return Optional.of(Reply.error("transaction is larger than 8 MiB"));
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the operations of one command if they fit in a transaction, or refuses it. */
+  static <T extends Op> List<T> within(List<T> ops) {
+    boolean many = ops.size() > TRANSACTION_KEYS;
+    long keys = many ? ops.stream().map(Op::key).distinct().count() : ops.size();
+    Optional<Reply.Problem> broken = brokenBy(keys, ops.size(), bytesOf(ops));
+    if (broken.isPresent()) {
+      throw Misuse.refusing(broken.get());
+    }
+    return List.copyOf(ops);
+  }
+}

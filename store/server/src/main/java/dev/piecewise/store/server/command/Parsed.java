@@ -1,0 +1,17 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
+
+/**
+ * What a request asks for. Nearly all are a {@link Call} for the connection's machine. The others
+ * are for the socket itself, once everything before them is answered.
+ */
+public sealed interface Parsed permits Call, Parsed.Goodbye, Parsed.Admin {
+  /** Write this, and close. */
+  record Goodbye(Reply reply) implements Parsed {}
+
+  /** A question for this node's operator interface. */
+  record Admin(List<Bytes> arguments) implements Parsed {}
+}

@@ -1,0 +1,152 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Decimal;
+import dev.piecewise.store.server.command.SessionRequest.Label;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** The commands that need no store. Every error is found here, so none can fail inside EXEC. */
+final class SessionCommands {
+  private static final Call OK = new Call.Local(Reply.OK);
+  private static final Call PONG = new Call.Local(new Reply.Status("PONG"));
+  private static final int MAX_INFO_SECTIONS = 32;
+
+  private SessionCommands() {}
+
+  static Call ping(Arguments in) {
+    if (in.left() > 1) {
+      throw Misuse.failing(Problems.wrongArity("ping"));
+    }
+    return in.hasMore() ? echo(in) : PONG;
+  }
+
+  static Call echo(Arguments in) {
+    return new Call.Local(new Reply.Bulk(in.word()));
+  }
+
+  static Call select(Arguments in) {
+    if (in.integer() != 0) {
+      throw Misuse.failing("DB index is out of range");
+    }
+    return OK;
+  }
+
+  /** Answers as a Redis without a password does. */
+  static Call auth(Arguments in) {
+    if (in.left() == 1) {
+      throw Misuse.failing(
+          "AUTH <password> called without any password configured for the default user. Are you"
+              + " sure your configuration is correct?");
+    }
+    if (in.left() > 2) {
+      throw Misuse.failing(Problems.SYNTAX);
+    }
+    logIn(in);
+    return OK;
+  }
+
+  static Call hello(Arguments in) {
+    Optional<Integer> protocol = in.hasMore() ? Optional.of(protocol(in.word())) : Optional.empty();
+    Optional<String> name = Optional.empty();
+    while (in.hasMore()) {
+      String option = in.name();
+      if (option.equals("auth") && in.left() >= 2) {
+        logIn(in);
+      } else if (option.equals("setname") && in.hasMore()) {
+        name = Optional.of(label(in));
+      } else {
+        throw Misuse.failing("Syntax error in HELLO option '" + in.latest() + "'");
+      }
+    }
+    return new Call.Local(new SessionRequest.Hello(protocol, name));
+  }
+
+  static Call client(Arguments in) {
+    String subcommand = in.name();
+    int expected =
+        switch (subcommand) {
+          case "id", "getname", "info" -> 0;
+          case "setname" -> 1;
+          case "setinfo" -> 2;
+          default -> throw unknownSubcommand(in, "CLIENT");
+        };
+    if (in.left() != expected) {
+      throw Misuse.refusing(Problems.wrongArity("client|" + subcommand));
+    }
+    return new Call.Local(
+        switch (subcommand) {
+          case "id" -> SessionRequest.Ask.ID;
+          case "getname" -> SessionRequest.Ask.NAME;
+          case "info" -> SessionRequest.Ask.DESCRIPTION;
+          case "setname" -> new SessionRequest.Set(Label.NAME, label(in));
+          default -> new SessionRequest.Set(libraryLabel(in), label(in));
+        });
+  }
+
+  static Call info(Arguments in) {
+    if (in.left() > MAX_INFO_SECTIONS) {
+      throw Misuse.failing(Problems.SYNTAX);
+    }
+    return new Call.Local(new SessionRequest.Info(in.each(Arguments::name)));
+  }
+
+  /** Tells the two settings that redis-benchmark asks for. Nothing can be set. */
+  static Call config(Arguments in) {
+    if (!in.name().equals("get")) {
+      throw unknownSubcommand(in, "CONFIG");
+    }
+    var settings = new ArrayList<Reply>();
+    for (String name : new TreeSet<>(in.each(Arguments::name))) {
+      if (name.equals("save") || name.equals("appendonly")) {
+        settings.add(Reply.bulk(name));
+        settings.add(Reply.bulk(name.equals("save") ? "" : "yes"));
+      }
+    }
+    return new Call.Local(new Reply.Pairs(List.copyOf(settings)));
+  }
+
+  static Misuse unknownSubcommand(Arguments in, String command) {
+    return Misuse.refusing(
+        Reply.error("unknown subcommand '" + in.latest() + "'. Try " + command + " HELP."));
+  }
+
+  private static void logIn(Arguments in) {
+    Bytes user = in.word();
+    in.word();
+    if (!user.utf8().equals("default")) {
+      throw Misuse.failing(
+          new Reply.Problem("WRONGPASS invalid username-password pair or user is disabled."));
+    }
+  }
+
+  private static int protocol(Bytes word) {
+    long version =
+        Decimal.parse(word)
+            .orElseThrow(
+                () -> Misuse.failing("Protocol version is not an integer or out of range"));
+    if (version != 2 && version != 3) {
+      throw Misuse.failing(new Reply.Problem("NOPROTO unsupported protocol version"));
+    }
+    return (int) version;
+  }
+
+  private static Label libraryLabel(Arguments in) {
+    return switch (in.name()) {
+      case "lib-name" -> Label.LIBRARY_NAME;
+      case "lib-ver" -> Label.LIBRARY_VERSION;
+      default -> throw Misuse.failing("Unrecognized option '" + in.latest() + "'");
+    };
+  }
+
+  private static String label(Arguments in) {
+    String text = in.shortWord("name").utf8();
+    if (!text.chars().allMatch(each -> each > ' ' && each <= '~')) {
+      throw Misuse.failing("Client names cannot contain spaces, newlines or special characters.");
+    }
+    return text;
+  }
+}

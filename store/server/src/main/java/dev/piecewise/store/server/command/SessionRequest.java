@@ -1,0 +1,32 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A command about the client's own session. It travels through the connection in place of its reply
+ * and is carried out as that reply is written. So it happens in order, and inside MULTI only if the
+ * transaction commits, though the connection knows nothing of it.
+ */
+public sealed interface SessionRequest extends Reply.Deferred {
+  record Hello(Optional<Integer> protocol, Optional<String> name) implements SessionRequest {}
+
+  record Set(Label label, String text) implements SessionRequest {}
+
+  /** No sections means all of them. */
+  record Info(List<String> sections) implements SessionRequest {}
+
+  enum Ask implements SessionRequest {
+    ID,
+    NAME,
+    DESCRIPTION
+  }
+
+  /** What a client may say about itself. */
+  enum Label {
+    NAME,
+    LIBRARY_NAME,
+    LIBRARY_VERSION
+  }
+}

@@ -1,0 +1,53 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+
+/** TXN and TXN.STATUS. */
+final class TransactionCommands {
+  private final Duration retention;
+  private final InstantSource clock;
+
+  TransactionCommands(Duration retention, InstantSource clock) {
+    this.retention = retention;
+    this.clock = clock;
+  }
+
+  Call run(Arguments in) {
+    Bytes id = in.shortWord("id");
+    long untilMillis = in.accept("until") ? deadline(in.integer()) : Command.RunOnce.NO_DEADLINE;
+    List<Op> ops = Limits.within(in.each(TransactionCommands::op));
+    if (ops.isEmpty()) {
+      throw Misuse.failing("TXN needs at least one op");
+    }
+    return new Call.Concurrent(new Command.RunOnce(id, untilMillis, ops));
+  }
+
+  static Call status(Arguments in) {
+    return new Call.Concurrent(new Command.Status(in.shortWord("id")));
+  }
+
+  private long deadline(long untilMillis) {
+    if (untilMillis > clock.millis() + retention.toMillis()) {
+      throw Misuse.failing(
+          "UNTIL is further off than the retention time of " + retention.toMillis() + " ms");
+    }
+    return untilMillis;
+  }
+
+  private static Op op(Arguments in) {
+    return switch (in.name()) {
+      case "set" -> new Op.Set(in.key(), in.word());
+      case "del" -> new Op.Delete(in.key());
+      case "add" -> new Op.Add(in.key(), in.integer());
+      case "addmin" -> new Op.Add(in.key(), in.integer(), in.integer());
+      case "ifeq" -> new Op.IfEquals(in.key(), in.word());
+      case "ifabsent" -> new Op.IfAbsent(in.key());
+      default -> throw Misuse.failing("unknown TXN op '" + in.latest() + "'");
+    };
+  }
+}

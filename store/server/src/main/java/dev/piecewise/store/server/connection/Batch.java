@@ -1,0 +1,111 @@
+package dev.piecewise.store.server.connection;
+
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.server.command.Answers;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.Limits;
+import dev.piecewise.store.server.command.Problems;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Pipelined data commands, run as one transaction: that keeps their order and costs one round trip.
+ * The client did not ask for all or nothing, though, so when the transaction fails it is cut into
+ * parts, until each failure belongs to a single command.
+ */
+final class Batch implements Job {
+  /** The commands that are still to run. The first part is the one under way. */
+  private final ArrayDeque<List<Call.Data>> parts = new ArrayDeque<>();
+
+  /** Takes {@code first}, and as many data commands from the head of {@code waiting} as fit. */
+  Batch(Call.Data first, Deque<Call> waiting, ConnectionSettings settings) {
+    var calls = new ArrayList<Call.Data>();
+    calls.add(first);
+    int ops = first.ops().size();
+    long bytes = Limits.bytesOf(first.ops());
+    while (waiting.peekFirst() instanceof Call.Data next) {
+      ops += next.ops().size();
+      bytes += Limits.bytesOf(next.ops());
+      if (ops > settings.batchOps() || bytes > settings.batchBytes()) {
+        break;
+      }
+      calls.add(next);
+      waiting.removeFirst();
+    }
+    parts.add(List.copyOf(calls));
+  }
+
+  @Override
+  public Command request() {
+    var ops = new ArrayList<Op>();
+    for (Call.Data call : parts.getFirst()) {
+      ops.addAll(call.ops());
+    }
+    return new Command.Run(List.copyOf(ops));
+  }
+
+  @Override
+  public List<Reply> take(Answer answer) {
+    List<Call.Data> part = parts.removeFirst();
+    return switch (answer) {
+      case Answer.Committed(List<Result> results) -> replies(part, results);
+      case Answer.Declined(int index, Failure why) -> cutAtFailure(part, index, why);
+      // One shard that is away must not fail the commands for all the others.
+      case Answer.TryAgain _ when part.size() > 1 -> runSingly(part);
+      default -> Collections.nCopies(part.size(), Answers.unsettled(answer));
+    };
+  }
+
+  @Override
+  public boolean goesOn() {
+    return !parts.isEmpty();
+  }
+
+  private static List<Reply> replies(List<Call.Data> part, List<Result> results) {
+    var replies = new ArrayList<Reply>(part.size());
+    int from = 0;
+    for (Call.Data call : part) {
+      int to = from + call.ops().size();
+      replies.add(call.shape().of(results.subList(from, to)));
+      from = to;
+    }
+    return replies;
+  }
+
+  /**
+   * Only the first command's failure stands. A later one failed in a state that the commands before
+   * it would have made, and they did not happen.
+   */
+  private List<Reply> cutAtFailure(List<Call.Data> part, int index, Failure why) {
+    int failed = 0;
+    for (int ops = part.getFirst().ops().size(); ops <= index; ) {
+      ops += part.get(++failed).ops().size();
+    }
+    if (failed == 0) {
+      runNext(part.subList(1, part.size()));
+      return List.of(Problems.of(why));
+    }
+    runNext(part.subList(failed, part.size()));
+    runNext(part.subList(0, failed));
+    return List.of();
+  }
+
+  private List<Reply> runSingly(List<Call.Data> part) {
+    part.reversed().forEach(call -> runNext(List.of(call)));
+    return List.of();
+  }
+
+  private void runNext(List<Call.Data> part) {
+    if (!part.isEmpty()) {
+      parts.addFirst(List.copyOf(part));
+    }
+  }
+}

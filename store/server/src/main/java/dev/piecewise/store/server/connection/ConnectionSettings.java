@@ -1,0 +1,17 @@
+package dev.piecewise.store.server.connection;
+
+/**
+ * How much one connection does at a time.
+ *
+ * @param batchOps pipelined commands share a transaction up to this many operations
+ * @param batchBytes and up to this many bytes of keys and values
+ * @param concurrentCalls how many TXN and TXN.STATUS calls may be begun and not yet replied to
+ * @param replyBytes after this much of replies, the connection asks the socket for room
+ * @param spareGuesses how often other clients may overturn what an EXEC guessed of its MSETNX
+ *     commands, before it is answered TRYAGAIN
+ */
+public record ConnectionSettings(
+    int batchOps, int batchBytes, int concurrentCalls, int replyBytes, int spareGuesses) {
+  public static final ConnectionSettings STANDARD =
+      new ConnectionSettings(256, 1 << 20, 8_192, 1 << 20, 16);
+}

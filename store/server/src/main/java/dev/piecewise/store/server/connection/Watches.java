@@ -1,0 +1,82 @@
+package dev.piecewise.store.server.connection;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.server.command.Limits;
+import dev.piecewise.store.server.command.Problems;
+import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The keys that a connection watches, with the version that each had. The shards keep nothing for a
+ * watch, so it outlives their leaders.
+ */
+final class Watches {
+  static final Reply.Problem TOO_MANY = Reply.error("cannot watch more than 1000 keys");
+
+  private final TreeMap<Bytes, Long> versions = new TreeMap<>();
+
+  /** Keys whose WATCH has not succeeded. A pipelined EXEC must not run without their protection. */
+  private final TreeSet<Bytes> unread = new TreeSet<>();
+
+  private boolean overflowed;
+
+  /** The job for a WATCH, or empty if it would watch too many keys. */
+  Optional<Job> watch(List<Bytes> keys) {
+    // A key that is watched already keeps its first version.
+    List<Bytes> fresh = keys.stream().filter(key -> !versions.containsKey(key)).distinct().toList();
+    long added = fresh.stream().filter(key -> !unread.contains(key)).count();
+    if (versions.size() + unread.size() + added > Limits.TRANSACTION_KEYS) {
+      overflowed = true;
+      return Optional.empty();
+    }
+    unread.addAll(fresh);
+    return Optional.of(new Reading(this, fresh));
+  }
+
+  /** What EXEC must answer without running, because a WATCH failed. */
+  Optional<Reply> failure() {
+    if (overflowed) {
+      return Optional.of(Problems.aborted(TOO_MANY));
+    }
+    return unread.isEmpty() ? Optional.empty() : Optional.of(Problems.TRY_AGAIN);
+  }
+
+  /** Conditions that hold only if no watched key was touched. */
+  List<Op> conditions() {
+    return versions.entrySet().stream()
+        .<Op>map(watch -> new Op.IfVersion(watch.getKey(), watch.getValue()))
+        .toList();
+  }
+
+  void clear() {
+    versions.clear();
+    unread.clear();
+    overflowed = false;
+  }
+
+  private record Reading(Watches watches, List<Bytes> keys) implements Job {
+    @Override
+    public Command request() {
+      return new Command.Run(keys.stream().<Op>map(Op.Version::new).toList());
+    }
+
+    @Override
+    public List<Reply> take(Answer answer) {
+      if (!(answer instanceof Answer.Committed(List<Result> results))) {
+        return List.of(Problems.TRY_AGAIN);
+      }
+      for (int index = 0; index < keys.size(); index++) {
+        watches.unread.remove(keys.get(index));
+        watches.versions.put(keys.get(index), ((Result.Count) results.get(index)).number());
+      }
+      return List.of(Reply.OK);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.piecewise.store.server.door;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.command.Parsed;
+import dev.piecewise.store.server.connection.Line;
+import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.ReplyWriter;
+import dev.piecewise.store.server.resp.Request;
+import dev.piecewise.store.server.resp.RequestReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket: bytes in, calls to its connection, replies back, bytes out. It stops reading
+ * while too much is unanswered, and holds up the connection while too much is unread. Everything
+ * here runs on the channel's event loop.
+ */
+final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
+
+  /** Memory is reported in steps of this size, so ordinary traffic takes no shared lock. */
+  private static final long MEMORY_STEP_BYTES = 16 << 10;
+
+  private static final long PROBLEM_BYTES = 256;
+
+  /** What all of a node's sockets share. */
+  record Shared(
+      CommandTable commands,
+      Clients clients,
+      BooleanSupplier congested,
+      Function<List<Bytes>, CompletableFuture<Bytes>> admin) {}
+
+  /** What the connection sent, as an event in the pipeline. */
+  record Delivery(List<Line.Output> outputs) {}
+
+  private final Channel channel;
+  private final Shared shared;
+  private final Consumer<Line.Input> connection;
+  private final RequestReader reader = new RequestReader();
+  private final ReplyWriter writer;
+  private final Backlog backlog = new Backlog();
+
+  private boolean inputEnded;
+  private boolean answeringItself;
+  private boolean owesRoom;
+  private boolean resting;
+  private long unsentBytes;
+  private long reportedBytes;
+
+  ClientSocket(Channel channel, Session session, Shared shared, Consumer<Line.Input> connection) {
+    this.channel = channel;
+    this.shared = shared;
+    this.connection = connection;
+    this.writer = new ReplyWriter(session);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
+      switch (request) {
+        case Request.Words(List<Bytes> words) ->
+            add(shared.commands().parse(words), RequestReader.weight(words));
+        case Request.Oversized(String reason) ->
+            add(new Call.Refused(Reply.error(reason)), PROBLEM_BYTES);
+        case Request.Malformed(String reason) ->
+            add(new Parsed.Goodbye(Reply.error("Protocol error: " + reason)), PROBLEM_BYTES);
+      }
+    }
+    if (!resting) {
+      restWhileCongested();
+    }
+  }
+
+  /** A node that is behind gets no more work. It does not say when it has caught up, so we ask. */
+  private void restWhileCongested() {
+    resting = channel.isActive() && shared.congested().getAsBoolean();
+    if (resting) {
+      var _ = channel.eventLoop().schedule(this::restWhileCongested, 2, TimeUnit.MILLISECONDS);
+    }
+    proceed();
+  }
+
+  private void add(Parsed request, long bytes) {
+    backlog.add(request, bytes);
+    inputEnded = request instanceof Parsed.Goodbye;
+  }
+
+  private void deliver(List<Line.Output> outputs) {
+    ByteBuf out = channel.alloc().ioBuffer();
+    for (Line.Output output : outputs) {
+      switch (output) {
+        case Line.Replies(List<Reply> replies) -> replies.forEach(reply -> answer(reply, out));
+        case Line.AwaitRoom _ -> owesRoom = true;
+      }
+    }
+    send(out);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    proceed();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Delivery(List<Line.Output> outputs)) {
+      deliver(outputs);
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // A client that has only finished sending, as a shell pipe does, still gets its replies.
+      inputEnded = true;
+      proceed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Closing client {}", channel.remoteAddress(), cause);
+    }
+    var _ = channel.close();
+  }
+
+  /** Does whatever the latest change allows. */
+  private void proceed() {
+    List<Call> calls = backlog.takeCalls();
+    if (!calls.isEmpty()) {
+      connection.accept(new Line.Calls(calls));
+    }
+    if (owesRoom && channel.isWritable()) {
+      owesRoom = false;
+      connection.accept(new Line.Room());
+    }
+    channel.config().setAutoRead(!inputEnded && !resting && !backlog.isFull());
+    reportMemory();
+    if (!answeringItself && channel.isWritable()) {
+      takeOwnTurn();
+    }
+  }
+
+  private void takeOwnTurn() {
+    Parsed request = backlog.socketsTurn();
+    if (request instanceof Parsed.Goodbye(Reply reply)) {
+      answerItself(reply);
+    } else if (request instanceof Parsed.Admin(List<Bytes> arguments)) {
+      answeringItself = true;
+      var _ =
+          CompletableFuture.completedFuture(arguments)
+              .thenCompose(shared.admin())
+              .handle(ClientSocket::adminReply)
+              .thenAcceptAsync(this::answerItself, channel.eventLoop());
+    } else if (inputEnded && backlog.isEmpty()) {
+      answeringItself = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private static Reply adminReply(Bytes answer, Throwable failure) {
+    if (failure == null) {
+      return new Reply.Bulk(answer);
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return Reply.error(String.valueOf(cause.getMessage()));
+  }
+
+  private void answerItself(Reply reply) {
+    answeringItself = false;
+    ByteBuf out = channel.alloc().ioBuffer();
+    answer(reply, out);
+    send(out);
+  }
+
+  private void answer(Reply reply, ByteBuf out) {
+    backlog.answered(reply);
+    writer.write(reply, out);
+  }
+
+  private void send(ByteBuf out) {
+    int bytes = out.capacity();
+    unsentBytes += bytes;
+    channel
+        .writeAndFlush(out)
+        .addListener(
+            _ -> {
+              unsentBytes -= bytes;
+              reportMemory();
+            })
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    proceed();
+  }
+
+  private void reportMemory() {
+    long held = reader.heldBytes() + backlog.heldBytes() + unsentBytes;
+    long rounded = held - held % MEMORY_STEP_BYTES;
+    if (rounded != reportedBytes) {
+      reportedBytes = rounded;
+      shared.clients().nowHolds(channel, rounded);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.piecewise.store.server.door;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.connection.Connection;
+import dev.piecewise.store.server.connection.ConnectionSettings;
+import dev.piecewise.store.server.connection.Line;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.List;
+
+/** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
+public final class FrontDoor implements AutoCloseable {
+  /**
+   * How much a client may leave unread before its commands wait. Many send a whole pipeline before
+   * they read any reply, and would wait for ever, so this is generous.
+   */
+  private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+  private final Node node;
+  private final List<Ref<Store.Request>> coordinators;
+  private final Clients clients;
+  private final ClientSocket.Shared shared;
+  private final Channel listener;
+
+  /**
+   * Starts to listen. It needs no bindings, and no types in the node's codec.
+   *
+   * @param coordinators running on this node; best is one on each event loop
+   * @throws IOException if the address cannot be bound
+   */
+  public FrontDoor(Node node, List<Ref<Store.Request>> coordinators, DoorSettings settings)
+      throws IOException {
+    this.node = node;
+    this.coordinators = List.copyOf(coordinators);
+    this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
+    var table =
+        new CommandTable(settings.allowFlush(), settings.retention(), InstantSource.system());
+    this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(node.eventLoops())
+            .channel(Transport.serverChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel client) {
+                    welcome(client);
+                  }
+                })
+            .bind(settings.address())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(bound.cause().getMessage(), bound.cause());
+    }
+    this.listener = bound.channel();
+  }
+
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Closes every client too. Call it before the node is closed. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    clients.all().stream()
+        .map(Channel::close)
+        .toList()
+        .forEach(ChannelFuture::awaitUninterruptibly);
+  }
+
+  private void welcome(Channel client) {
+    long id = clients.admit(client);
+    if (id == 0) {
+      client
+          .writeAndFlush(Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", US_ASCII))
+          .addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    Ref<Store.Request> coordinator = coordinatorFor(client, id);
+    Ref<Line.Output> socket = node.attach(coordinator, _ -> new SocketAdapter(client), Line.SOCKET);
+    Ref<Line.Input> connection =
+        node.attach(
+            coordinator,
+            _ -> new Connection(socket, coordinator, ConnectionSettings.STANDARD),
+            Line.CONNECTION,
+            Store.CLIENT);
+    client
+        .closeFuture()
+        .addListener(
+            _ -> {
+              clients.remove(client);
+              node.stop(connection);
+              node.stop(socket);
+            });
+    String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
+    var session = new Session(id, address, clients);
+    client
+        .pipeline()
+        .addLast(new ClientSocket(client, session, shared, input -> node.send(connection, input)));
+  }
+
+  /** One on the socket's own thread if there is any, so that no request changes threads. */
+  private Ref<Store.Request> coordinatorFor(Channel client, long id) {
+    List<Ref<Store.Request>> near =
+        coordinators.stream()
+            .filter(each -> node.eventLoopOf(each).equals(client.eventLoop()))
+            .toList();
+    List<Ref<Store.Request>> candidates = near.isEmpty() ? coordinators : near;
+    return candidates.get((int) (id % candidates.size()));
+  }
+}

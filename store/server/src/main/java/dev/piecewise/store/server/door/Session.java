@@ -1,0 +1,116 @@
+package dev.piecewise.store.server.door;
+
+import dev.piecewise.store.server.command.SessionRequest;
+import dev.piecewise.store.server.command.SessionRequest.Label;
+import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.ReplyWriter;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a client has said about itself, and what it is told about the node. */
+final class Session implements ReplyWriter.Dialogue {
+  /** Clients choose their commands by this number, so it is that of the Redis we answer like. */
+  private static final String REDIS_VERSION = "7.0.0";
+
+  private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
+
+  private final long id;
+  private final String address;
+  private final Clients clients;
+  private final Map<Label, String> labels = new EnumMap<>(Label.class);
+  private int protocol = 2;
+
+  Session(long id, String address, Clients clients) {
+    this.id = id;
+    this.address = address;
+    this.clients = clients;
+  }
+
+  @Override
+  public boolean speaksResp3() {
+    return protocol == 3;
+  }
+
+  @Override
+  public Reply resolve(Reply.Deferred deferred) {
+    return switch ((SessionRequest) deferred) {
+      case SessionRequest.Hello(Optional<Integer> version, Optional<String> name) -> {
+        protocol = version.orElse(protocol);
+        name.ifPresent(text -> labels.put(Label.NAME, text));
+        yield greeting();
+      }
+      case SessionRequest.Set(Label label, String text) -> {
+        labels.put(label, text);
+        yield Reply.OK;
+      }
+      case SessionRequest.Info(List<String> sections) -> info(sections);
+      case SessionRequest.Ask.ID -> new Reply.Count(id);
+      case SessionRequest.Ask.NAME ->
+          label(Label.NAME).isEmpty() ? Reply.Null.BULK : Reply.bulk(label(Label.NAME));
+      case SessionRequest.Ask.DESCRIPTION -> description();
+    };
+  }
+
+  private String label(Label label) {
+    return labels.getOrDefault(label, "");
+  }
+
+  private Reply greeting() {
+    return new Reply.Pairs(
+        List.of(
+            Reply.bulk("server"), Reply.bulk("piecewise"),
+            Reply.bulk("version"), Reply.bulk(REDIS_VERSION),
+            Reply.bulk("proto"), new Reply.Count(protocol),
+            Reply.bulk("id"), new Reply.Count(id),
+            Reply.bulk("mode"), Reply.bulk("standalone"),
+            Reply.bulk("role"), Reply.bulk("master"),
+            Reply.bulk("modules"), Reply.array()));
+  }
+
+  private Reply description() {
+    return new Reply.Text(
+        "id=%d addr=%s name=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n"
+            .formatted(
+                id,
+                address,
+                label(Label.NAME),
+                protocol,
+                label(Label.LIBRARY_NAME),
+                label(Label.LIBRARY_VERSION)));
+  }
+
+  private Reply info(List<String> wanted) {
+    Clients.Census census = clients.census();
+    var sections = new LinkedHashMap<String, List<String>>();
+    sections.put(
+        "Server",
+        List.of(
+            "server_name:piecewise",
+            "redis_version:" + REDIS_VERSION,
+            "redis_mode:standalone",
+            "process_id:" + ProcessHandle.current().pid()));
+    sections.put("Clients", List.of("connected_clients:" + census.connected()));
+    sections.put("Memory", List.of("mem_clients_normal:" + census.heldBytes()));
+    sections.put("Persistence", List.of("loading:0"));
+    sections.put(
+        "Stats",
+        List.of(
+            "total_connections_received:" + census.admitted(),
+            "evicted_clients:" + census.evicted()));
+    sections.put("Replication", List.of("role:master"));
+    sections.put("Cluster", List.of("cluster_enabled:0"));
+    if (!wanted.isEmpty() && wanted.stream().noneMatch(EVERY_SECTION::contains)) {
+      sections.keySet().removeIf(title -> wanted.stream().noneMatch(title::equalsIgnoreCase));
+    }
+    List<String> paragraphs =
+        sections.entrySet().stream()
+            .map(
+                each ->
+                    "# " + each.getKey() + "\r\n" + String.join("\r\n", each.getValue()) + "\r\n")
+            .toList();
+    return new Reply.Text(String.join("\r\n", paragraphs));
+  }
+}

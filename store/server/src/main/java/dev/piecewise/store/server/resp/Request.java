@@ -1,0 +1,16 @@
+package dev.piecewise.store.server.resp;
+
+import dev.piecewise.machine.Bytes;
+import java.util.List;
+
+/** What a {@link RequestReader} finds in a client's bytes. */
+public sealed interface Request {
+  /** A command's name and its arguments. */
+  record Words(List<Bytes> words) implements Request {}
+
+  /** A request that was read to its end but not kept. The next one can still be read. */
+  record Oversized(String reason) implements Request {}
+
+  /** Bytes that are not the protocol. Nothing after them can be trusted. */
+  record Malformed(String reason) implements Request {}
+}

@@ -1,0 +1,172 @@
+package dev.piecewise.store.server.resp;
+
+import dev.piecewise.machine.Bytes;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Cuts a client's bytes into requests, wherever the network happened to break them. It consumes all
+ * that it is shown, so nobody has to keep a buffer for it, and it looks at each byte once.
+ */
+public final class RequestReader {
+  public static final int MAX_WORD_BYTES = 1 << 20;
+  public static final int MAX_WORDS = 1 << 16;
+
+  /** The largest transaction, with room for the words that are neither keys nor values. */
+  public static final int MAX_REQUEST_BYTES = 9 << 20;
+
+  public static final int MAX_LINE_BYTES = 64 << 10;
+
+  /** What a word costs in memory beyond its bytes. */
+  private static final int WORD_OVERHEAD_BYTES = 64;
+
+  /** Redis's own limit. A greater length is taken for noise, not for a request worth skipping. */
+  private static final int MAX_PLAUSIBLE_LENGTH = 512 << 20;
+
+  private static final int NOT_A_LENGTH = Integer.MIN_VALUE;
+
+  private byte[] line = new byte[32];
+  private int lineLength;
+
+  private final ArrayList<Bytes> words = new ArrayList<>();
+  private int wordsLeft;
+  private int requestBytes;
+
+  /** Why the current request is being skipped, or null if it is being kept. */
+  private String oversized;
+
+  /** The word being read, or null if it is being skipped. */
+  private byte[] word;
+
+  /** How much of the current word is still to come, its line end included. */
+  private int wordBytesLeft;
+
+  /** The next whole request, or null once {@code in} is used up. */
+  public Request next(ByteBuf in) {
+    Request request = null;
+    while (request == null && in.isReadable()) {
+      request = wordBytesLeft > 0 ? readWord(in) : readLine(in);
+    }
+    return request;
+  }
+
+  /** The memory taken by the request that is not yet whole. */
+  public long heldBytes() {
+    return line.length + requestBytes + (long) words.size() * WORD_OVERHEAD_BYTES;
+  }
+
+  /** The memory taken by a request that this reader returned. */
+  public static long weight(List<Bytes> words) {
+    long bytes = 0;
+    for (Bytes word : words) {
+      bytes += word.length() + WORD_OVERHEAD_BYTES;
+    }
+    return bytes;
+  }
+
+  private Request readLine(ByteBuf in) {
+    int untilEnd = in.bytesBefore((byte) '\n');
+    int count = untilEnd < 0 ? in.readableBytes() : untilEnd;
+    if (count > MAX_LINE_BYTES - lineLength) {
+      return new Request.Malformed("too big inline request");
+    }
+    if (lineLength + count > line.length) {
+      line = Arrays.copyOf(line, Math.min(MAX_LINE_BYTES, 2 * (lineLength + count)));
+    }
+    in.readBytes(line, lineLength, count);
+    lineLength += count;
+    if (untilEnd < 0) {
+      return null;
+    }
+    in.skipBytes(1);
+    int length = lineLength > 0 && line[lineLength - 1] == '\r' ? lineLength - 1 : lineLength;
+    lineLength = 0;
+    if (wordsLeft > 0) {
+      return startWord(length);
+    }
+    return length > 0 && line[0] == '*' ? startRequest(length) : InlineRequest.parse(line, length);
+  }
+
+  private Request startRequest(int headerLength) {
+    int count = lengthIn(headerLength);
+    if (count == NOT_A_LENGTH) {
+      return new Request.Malformed("invalid multibulk length");
+    }
+    wordsLeft = Math.max(count, 0);
+    oversized = count > MAX_WORDS ? "request has more than " + MAX_WORDS + " arguments" : null;
+    return null;
+  }
+
+  private Request startWord(int headerLength) {
+    char type = headerLength == 0 ? '\r' : (char) (line[0] & 0xff);
+    if (type != '$') {
+      return new Request.Malformed("expected '$', got '" + type + "'");
+    }
+    int length = lengthIn(headerLength);
+    if (length < 0) {
+      return new Request.Malformed("invalid bulk length");
+    }
+    if (oversized == null && length > MAX_WORD_BYTES) {
+      oversized = "argument is longer than 1 MiB";
+    } else if (oversized == null && length > MAX_REQUEST_BYTES - requestBytes) {
+      oversized = "request is larger than 8 MiB";
+    }
+    if (oversized == null) {
+      word = new byte[length];
+      requestBytes += length;
+    }
+    wordBytesLeft = length + 2;
+    return null;
+  }
+
+  private Request readWord(ByteBuf in) {
+    if (wordBytesLeft > 2) {
+      int count = Math.min(wordBytesLeft - 2, in.readableBytes());
+      if (word == null) {
+        in.skipBytes(count);
+      } else {
+        in.readBytes(word, word.length - (wordBytesLeft - 2), count);
+      }
+      wordBytesLeft -= count;
+      return null;
+    }
+    if (in.readByte() != (wordBytesLeft == 2 ? '\r' : '\n')) {
+      return new Request.Malformed("bulk string is longer than it was said to be");
+    }
+    return --wordBytesLeft == 0 ? endWord() : null;
+  }
+
+  private Request endWord() {
+    if (word != null) {
+      words.add(Bytes.wrap(word));
+      word = null;
+    }
+    if (--wordsLeft > 0) {
+      return null;
+    }
+    Request request =
+        oversized == null
+            ? new Request.Words(List.copyOf(words))
+            : new Request.Oversized(oversized);
+    words.clear();
+    requestBytes = 0;
+    return request;
+  }
+
+  /** The number that follows the first byte of the line. */
+  private int lengthIn(int headerLength) {
+    boolean negative = headerLength > 1 && line[1] == '-';
+    int first = negative ? 2 : 1;
+    long number = 0;
+    for (int index = first; index < headerLength; index++) {
+      int digit = line[index] - '0';
+      number = number * 10 + digit;
+      if (digit < 0 || digit > 9 || number > MAX_PLAUSIBLE_LENGTH) {
+        return NOT_A_LENGTH;
+      }
+    }
+    return first == headerLength ? NOT_A_LENGTH : (int) (negative ? -number : number);
+  }
+}

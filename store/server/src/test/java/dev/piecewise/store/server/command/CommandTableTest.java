@@ -1,0 +1,126 @@
+package dev.piecewise.store.server.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.server.resp.Reply;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What Redis does not have. The commands that it has are compared with it, on a cluster. */
+class CommandTableTest {
+  private static final Bytes KEY = Bytes.of("k");
+  private static final Bytes VALUE = Bytes.of("v");
+
+  private final CommandTable table =
+      new CommandTable(
+          false, Duration.ofMillis(500), InstantSource.fixed(Instant.ofEpochMilli(1_000)));
+
+  @Test
+  void txnTakesEveryKindOfOp() {
+    List<Op> ops =
+        List.of(
+            new Op.Set(KEY, VALUE),
+            new Op.Delete(KEY),
+            new Op.Add(KEY, -3),
+            new Op.Add(KEY, -3, 7),
+            new Op.IfEquals(KEY, VALUE),
+            new Op.IfAbsent(KEY));
+    assertThat(parse("txn t Until 1500 SET k v del k ADD k -3 ADDMIN k -3 7 IFEQ k v IFABSENT k"))
+        .isEqualTo(new Call.Concurrent(new Command.RunOnce(Bytes.of("t"), 1_500, ops)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TXN t UNTIL 1501 DEL k",
+        "TXN t UNTIL soon DEL k",
+        "TXN t UNTIL 1200",
+        "TXN t ADD k",
+        "TXN t ADD k 1.5",
+        "TXN t GET k",
+        "TXN t DEL k UNTIL 1200",
+        "SET k v EX 10",
+        "FLUSHALL"
+      })
+  void aBadCommandIsAnError(String command) {
+    assertThat(parse(command)).isInstanceOf(Call.Failing.class);
+  }
+
+  @Test
+  void aKeyOrAnIdMayHaveAKibibyte() {
+    for (String form : List.of("GET %", "WATCH %", "TXN % DEL k", "TXN t DEL %", "TXN.STATUS %")) {
+      assertThat(parse(form.replace("%", "k".repeat(1_024)))).isNotInstanceOf(Call.Refused.class);
+      assertThat(parse(form.replace("%", "k".repeat(1_025)))).isInstanceOf(Call.Refused.class);
+    }
+  }
+
+  @Test
+  void aCommandMayHaveAThousandDifferentKeys() {
+    String thousand =
+        IntStream.range(0, 1_000).mapToObj(key -> " " + key).collect(Collectors.joining());
+    assertThat(parse("MGET" + thousand + thousand)).isInstanceOf(Call.Data.class);
+    assertThat(parse("MGET k" + thousand)).isInstanceOf(Call.Refused.class);
+  }
+
+  @Test
+  void aCommandMayHaveEightMebibytes() {
+    String pair = " k " + "v".repeat((1 << 20) - 1);
+    assertThat(parse("MSET" + pair.repeat(8))).isInstanceOf(Call.Data.class);
+    assertThat(parse("MSET" + pair.repeat(8) + " k v")).isInstanceOf(Call.Refused.class);
+  }
+
+  @Test
+  void anyWordsParseToSomething() {
+    var names = (Reply.Array) ((Call.Local) parse("COMMAND LIST")).reply();
+    List<String> arguments =
+        List.of(
+            "",
+            "0",
+            "3",
+            "-9223372036854775808",
+            "until",
+            "addmin",
+            "get",
+            "nx",
+            "count",
+            "match",
+            "auth",
+            "setname",
+            "setinfo",
+            "info",
+            "\u00ff");
+    var random = new Random(1);
+    for (Reply name : names.items()) {
+      for (int round = 0; round < 5_000; round++) {
+        var words = new ArrayList<>(List.of(((Reply.Bulk) name).bytes()));
+        random
+            .ints(random.nextInt(7), 0, arguments.size())
+            .forEach(index -> words.add(Bytes.of(arguments.get(index))));
+        assertThat(table.parse(words)).isNotNull();
+      }
+    }
+  }
+
+  @Test
+  void aPatternOfManyStarsEnds() {
+    var glob = new Glob(Bytes.of("a*".repeat(500) + "b"));
+    assertThat(glob.matches(Bytes.of("a".repeat(1_024)))).isFalse();
+  }
+
+  private Parsed parse(String command) {
+    return table.parse(Stream.of(command.split(" ")).map(Bytes::of).toList());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.piecewise.store.server.door;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.Binding;
+import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.NodeSettings;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.SerialStore;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A real node and front door, before a store in memory that refuses the key "away" and never
+ * answers about the key "stuck".
+ */
+final class Doorstep implements AutoCloseable {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final Ref<Store.Request> COORDINATOR = Store.COORDINATOR.at(0);
+
+  private final Node node;
+  private final FrontDoor door;
+  private final List<Socket> sockets = new ArrayList<>();
+
+  Doorstep(Path folder, int maxClients, long clientMemoryBytes) throws IOException {
+    node =
+        Node.open(
+            new NodeSettings("test", 0, folder, Map.of(0, ANY_PORT)).eventLoops(2),
+            Codec.of(List.of(), List.of()),
+            List.of(Binding.of(_ -> new InMemory(), Store.COORDINATOR)));
+    node.start(List.of(COORDINATOR));
+    door =
+        new FrontDoor(
+            node,
+            List.of(COORDINATOR),
+            new DoorSettings(
+                ANY_PORT,
+                false,
+                Duration.ofHours(1),
+                Doorstep::admin,
+                maxClients,
+                clientMemoryBytes));
+  }
+
+  Client connect() throws IOException {
+    var socket = new Socket(door.address().getAddress(), door.address().getPort());
+    socket.setSoTimeout(60_000);
+    sockets.add(socket);
+    return new Client(
+        socket, new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    door.close();
+    node.close();
+  }
+
+  record Client(Socket socket, BufferedReader in) {
+    Client send(String bytes) throws IOException {
+      socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+      return this;
+    }
+
+    List<String> lines(int count) throws IOException {
+      var lines = new ArrayList<String>();
+      while (lines.size() < count) {
+        lines.add(in.readLine());
+      }
+      return lines;
+    }
+
+    /** One number from INFO. */
+    long info(String field) throws IOException {
+      send("INFO\r\nPING\r\n");
+      long number = -1;
+      for (String line = in.readLine(); !line.equals("+PONG"); line = in.readLine()) {
+        if (line.startsWith(field + ":")) {
+          number = Long.parseLong(line.substring(field.length() + 1));
+        }
+      }
+      return number;
+    }
+  }
+
+  private static CompletableFuture<Bytes> admin(List<Bytes> arguments) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (arguments.size() > 1) {
+            throw new IllegalArgumentException("one at a time");
+          }
+          return arguments.getFirst();
+        });
+  }
+
+  private static final class InMemory implements Machine<Store.Request> {
+    private final SerialStore store = new SerialStore(Map.of());
+
+    @Override
+    public void receive(Store.Request request, Context context) {
+      var run = (Command.Run) request.command();
+      if (run.ops().stream().noneMatch(op -> op.key().utf8().equals("stuck"))) {
+        boolean away = run.ops().stream().anyMatch(op -> op.key().utf8().equals("away"));
+        Answer answer = away ? new Answer.TryAgain() : store.run(run.ops());
+        context.send(request.client(), new Store.Reply(request.tag(), answer));
+      }
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.piecewise.store.server.door;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.door.Doorstep.Client;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class FrontDoorTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final int MAX_CLIENTS = 40;
+  private static final long CLIENT_MEMORY = 100L * MEBIBYTE;
+  private static final String LARGEST = "v".repeat(MEBIBYTE);
+
+  private Doorstep doorstep;
+  private Client client;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    doorstep = new Doorstep(folder, MAX_CLIENTS, CLIENT_MEMORY);
+    client = doorstep.connect();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    doorstep.close();
+  }
+
+  @Test
+  void aClientThatHasFinishedSendingStillGetsItsReplies() throws IOException {
+    client.send("INCR a\r\nINCR a\r\n").socket().shutdownOutput();
+    assertThat(client.lines(3)).containsExactly(":1", ":2", null);
+  }
+
+  @Test
+  void whatPrecedesNoiseIsAnsweredAndWhatFollowsIsNotRun() throws IOException {
+    assertThat(client.send("INCR a\r\n*x\r\nINCR a\r\n").lines(3))
+        .containsExactly(":1", "-ERR Protocol error: invalid multibulk length", null);
+    assertThat(doorstep.connect().send("INCR a\r\nQUIT\r\nINCR a\r\n").lines(3))
+        .containsExactly(":2", "+OK", null);
+  }
+
+  @Test
+  void helloChangesTheProtocolAtItsPlaceInThePipeline() throws IOException {
+    client.send("GET a\r\nMULTI\r\nHELLO 3\r\nDISCARD\r\nGET a\r\nHELLO 3\r\nGET a\r\nQUIT\r\n");
+    assertThat(client.in().lines())
+        .startsWith("$-1", "+OK", "+QUEUED", "+OK", "$-1", "%7")
+        .endsWith("_", "+OK");
+  }
+
+  @Test
+  void adminRepliesKeepTheirPlace() throws IOException {
+    assertThat(client.send("INCR a\r\nPIECEWISE x\r\nPIECEWISE x y\r\nINCR a\r\n").lines(5))
+        .containsExactly(":1", "$1", "x", "-ERR one at a time", ":2");
+  }
+
+  @Test
+  void aRefusedCommandDoesNotFailItsNeighbours() throws IOException {
+    assertThat(client.send("INCR a\r\nINCR away\r\nINCR a\r\n").lines(3))
+        .map(line -> line.split(" ", -1)[0])
+        .containsExactly(":1", "-TRYAGAIN", ":2");
+  }
+
+  @Test
+  void aValueThatIsTooLongIsAnErrorAndAbortsMulti() throws IOException {
+    client.send(set("a", LARGEST) + "MULTI\r\n" + set("a", LARGEST + "v") + "EXEC\r\nSTRLEN a\r\n");
+    assertThat(client.lines(5))
+        .containsExactly(
+            "+OK",
+            "+OK",
+            "-ERR argument is longer than 1 MiB",
+            "-EXECABORT Transaction discarded because of previous errors.",
+            ":1048576");
+  }
+
+  @Test
+  void multiIsLimitedInKeysAndBytes() throws IOException {
+    client.send("MULTI\r\nDEL" + keys(1_000) + "\r\nDEL 0\r\nDEL more\r\nDISCARD\r\n");
+    assertThat(client.lines(5))
+        .containsExactly(
+            "+OK", "+QUEUED", "+QUEUED", "-ERR transaction has more than 1000 keys", "+OK");
+    client.send("MULTI\r\n" + set("a", LARGEST).repeat(8) + "EXEC\r\nEXISTS a\r\n");
+    assertThat(client.lines(11))
+        .endsWith(
+            "+QUEUED",
+            "-ERR transaction is larger than 8 MiB",
+            "-EXECABORT Transaction discarded because of previous errors.",
+            ":0");
+  }
+
+  @Test
+  void execDoesNotRunWithoutAWatchThatWasTooLarge() throws IOException {
+    client.send(
+        "WATCH" + keys(1_000) + "\r\nWATCH 0\r\nWATCH a\r\nMULTI\r\nINCR a\r\nEXEC\r\nINCR a\r\n");
+    assertThat(client.lines(7))
+        .map(line -> line.split(" ", -1)[0])
+        .containsExactly("+OK", "+OK", "-ERR", "+OK", "+QUEUED", "-EXECABORT", ":1");
+  }
+
+  @Test
+  void aClientThatDoesNotReadWaitsAndLosesNothing() throws Exception {
+    int reads = 300;
+    Client observer = doorstep.connect();
+    client.send(set("a", LARGEST) + "GET a\r\nPING\r\n".repeat(reads) + "INCR done\r\n");
+    await(() -> observer.info("mem_clients_normal") >= 32 * MEBIBYTE);
+    assertThat(observer.send("EXISTS done\r\n").lines(1)).containsExactly(":0");
+
+    assertThat(client.lines(1)).containsExactly("+OK");
+    for (int read = 0; read < reads; read++) {
+      assertThat(client.lines(3)).containsExactly("$1048576", LARGEST, "+PONG");
+    }
+    assertThat(client.lines(1)).containsExactly(":1");
+    assertThat(observer.info("evicted_clients")).isZero();
+  }
+
+  @Test
+  void aClientThatIsNotAnsweredIsNoLongerRead() throws Exception {
+    Client observer = doorstep.connect();
+    Thread flood = flood(client, "GET stuck\r\n" + set("a", LARGEST).repeat(150));
+    await(() -> observer.info("mem_clients_normal") >= 8 * MEBIBYTE);
+    flood.join(1_000);
+    assertThat(observer.info("mem_clients_normal")).isBetween(8L * MEBIBYTE, 10L * MEBIBYTE);
+    assertThat(flood.isAlive()).isTrue();
+  }
+
+  @Test
+  void clientsThatHoardMemoryAreClosedAndOthersAreServed() throws Exception {
+    String halfARequest = "*9\r\n" + bulk(LARGEST).repeat(7);
+    String openMulti = "MULTI\r\n" + set("a", LARGEST).repeat(7);
+    for (int hoarder = 0; hoarder < 30; hoarder++) {
+      flood(doorstep.connect(), hoarder % 2 == 0 ? halfARequest : openMulti).join();
+    }
+    await(() -> client.info("evicted_clients") >= 30 - CLIENT_MEMORY / (7 * MEBIBYTE));
+    assertThat(client.info("mem_clients_normal")).isLessThanOrEqualTo(CLIENT_MEMORY);
+    assertThat(client.send("INCR b\r\n").lines(1)).containsExactly(":1");
+  }
+
+  @Test
+  void oneClientTooManyIsToldSoUntilAnotherLeaves() throws Exception {
+    Client last = client;
+    for (int count = 1; count < MAX_CLIENTS; count++) {
+      last.send("PING\r\n").lines(1);
+      last = doorstep.connect();
+    }
+    last.send("PING\r\n").lines(1);
+    assertThat(doorstep.connect().lines(2))
+        .containsExactly("-ERR max number of clients reached", null);
+    last.socket().close();
+    await(() -> client.info("connected_clients") < MAX_CLIENTS);
+    assertThat(doorstep.connect().send("PING\r\n").lines(1)).containsExactly("+PONG");
+  }
+
+  private static Thread flood(Client sender, String bytes) {
+    return Thread.startVirtualThread(
+        () -> {
+          try {
+            sender.send(bytes);
+          } catch (IOException _) {
+            // Being cut off is how a flood ends.
+          }
+        });
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static String keys(int count) {
+    return IntStream.range(0, count).mapToObj(key -> " " + key).collect(Collectors.joining());
+  }
+
+  private static String set(String key, String value) {
+    return "*3\r\n" + bulk("SET") + bulk(key) + bulk(value);
+  }
+
+  private static String bulk(String word) {
+    return "$" + word.length() + "\r\n" + word + "\r\n";
+  }
+}
