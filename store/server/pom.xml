@@ -35,5 +35,9 @@
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-coordinator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

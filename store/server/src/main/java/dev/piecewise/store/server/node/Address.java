@@ -1,0 +1,33 @@
+package dev.piecewise.store.server.node;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.net.InetSocketAddress;
+
+/** A host and a port, written {@code HOST:PORT}. */
+public record Address(String host, int port) {
+  public Address {
+    if (host.isBlank() || port < 1 || port > 65_535) {
+      throw new IllegalArgumentException(host + ":" + port + " is not a valid HOST:PORT");
+    }
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Address parse(String text) {
+    if (!text.matches(".+:\\d{1,5}")) {
+      throw new IllegalArgumentException("'" + text + "' is not HOST:PORT");
+    }
+    int colon = text.lastIndexOf(':');
+    return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  public InetSocketAddress resolve() {
+    return new InetSocketAddress(host, port);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.piecewise.store.server.node;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import java.io.UncheckedIOException;
+
+/** Records as operators see them: JSON, with names in snake case. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private Json() {}
+
+  public static String write(Object value) {
+    try {
+      return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException}, with one sentence, if the text is no such value. */
+  public static <T> T read(String text, Class<T> type) {
+    try {
+      return MAPPER.readValue(text, type);
+    } catch (ValueInstantiationException failure) {
+      throw new IllegalArgumentException(failure.getCause().getMessage(), failure);
+    } catch (JsonProcessingException failure) {
+      throw new IllegalArgumentException(failure.getOriginalMessage(), failure);
+    }
+  }
+}

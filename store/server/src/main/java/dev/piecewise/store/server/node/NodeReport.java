@@ -1,0 +1,35 @@
+package dev.piecewise.store.server.node;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one node says of itself, in reply to {@code PIECEWISE NODE}. It asks no other node, so it
+ * can answer however broken the cluster is. Counts begin when its process does.
+ *
+ * @param identity see {@link ClusterConfig#identity}
+ * @param coordinated the transactions that its coordinators have answered
+ * @param elections the elections that its replicas have won
+ * @param marks how often its machines took each named branch
+ */
+public record NodeReport(
+    String identity,
+    int id,
+    long pid,
+    String data,
+    long coordinated,
+    long elections,
+    Usage usage,
+    List<Replica> replicas,
+    Map<String, Long> marks) {
+  /**
+   * This node's copy of one shard.
+   *
+   * @param serving whether it leads, as far as it knows, and is ready for requests
+   * @param caughtUp whether it counts towards a majority, and has all of its table
+   * @param applied the log position that its table has reached
+   * @param inDoubt the attempts that it has voted for, as the leader, and not seen decided
+   */
+  public record Replica(
+      int shard, long term, boolean serving, boolean caughtUp, long applied, int inDoubt) {}
+}

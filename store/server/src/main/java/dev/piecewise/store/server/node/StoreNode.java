@@ -1,0 +1,107 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.NodeSettings;
+import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.server.door.DoorSettings;
+import dev.piecewise.store.server.door.FrontDoor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One node of the store. Whatever stops it from starting is a {@link StartRefused}, with one
+ * sentence for the operator.
+ */
+public final class StoreNode implements AutoCloseable {
+  private final ClusterConfig config;
+  private final Path folder;
+  private final Wiring wiring;
+  private final Node node;
+  private FrontDoor door;
+
+  private StoreNode(ClusterConfig config, int id, Path folder) {
+    this.config = config;
+    this.folder = folder.toAbsolutePath().normalize();
+    this.wiring = new Wiring(config, id);
+    this.node = Node.open(settings(id), Wiring.codec(), wiring.bindings());
+  }
+
+  /**
+   * Makes an empty folder that of a founder. Nothing else does: were a node to found its shards
+   * whenever it had none, erased folders could outvote the last good one with an empty store.
+   */
+  public static void found(ClusterConfig config, int id, Path folder) {
+    requireEmpty(folder);
+    try (var founder = open(config, id, folder)) {
+      for (ShardMap.Owner shard : founder.wiring.shards()) {
+        founder.node.prepare(
+            Log.REPLICA.at(id, shard.name()), Replication.foundingRows(shard.nodes()));
+      }
+    }
+  }
+
+  /** Locks the folder and recovers whatever it holds, which may be nothing. */
+  public static StoreNode open(ClusterConfig config, int id, Path folder) {
+    return new StoreNode(config, id, folder);
+  }
+
+  /** Starts the machines, and then lets clients in. */
+  public void serve() {
+    node.start(wiring.machines());
+    Address address = config.node(node.id()).client();
+    var admin = new Admin(config, folder, node, wiring.shards());
+    var settings =
+        new DoorSettings(
+            address.resolve(),
+            config.tuning().allowFlush(),
+            config.tuning().retention(),
+            admin::answer);
+    try {
+      door = new FrontDoor(node, wiring.coordinators(), settings);
+    } catch (IOException failure) {
+      throw new StartRefused(
+          "Cannot listen for clients on " + address + ": " + failure.getMessage() + ".", failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (door != null) {
+      door.close();
+    }
+    node.close();
+  }
+
+  private NodeSettings settings(int id) {
+    Map<Integer, InetSocketAddress> peers = new HashMap<>();
+    config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
+    return new NodeSettings(config.identity(), id, folder, peers)
+        .eventLoops(wiring.eventLoops())
+        .storageThreads(wiring.eventLoops())
+        .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
+        .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));
+  }
+
+  private static void requireEmpty(Path folder) {
+    if (!Files.exists(folder)) {
+      return;
+    }
+    try (var entries = Files.list(folder)) {
+      if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+        throw new StartRefused(
+            folder + " is not empty: erase it first, but only if its cluster has never served.");
+      }
+    } catch (IOException failure) {
+      throw new StartRefused("Cannot use " + folder + ": " + failure + ".", failure);
+    }
+  }
+}
