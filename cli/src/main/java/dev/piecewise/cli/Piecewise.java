@@ -1,5 +1,14 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.cli.bench.BenchCommand;
+import dev.piecewise.cli.bench.DemoCommand;
+import dev.piecewise.cli.cluster.DownCommand;
+import dev.piecewise.cli.cluster.LocateCommand;
+import dev.piecewise.cli.cluster.NodeCommand;
+import dev.piecewise.cli.cluster.StartCommand;
+import dev.piecewise.cli.cluster.StatusCommand;
+import dev.piecewise.cli.cluster.UpCommand;
+import dev.piecewise.runtime.StartRefused;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -14,7 +23,15 @@ import picocli.CommandLine.ScopeType;
     version = "Piecewise 0.1.0",
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       TestCommand.class,
+      UpCommand.class,
+      DownCommand.class,
+      StartCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      LocateCommand.class,
+      BenchCommand.class,
     })
 public final class Piecewise {
   private Piecewise() {}
@@ -40,6 +57,7 @@ public final class Piecewise {
             (failure, verb, _) ->
                 switch (failure) {
                   case Exit exit -> end(verb, exit.code(), exit.getMessage());
+                  case StartRefused _ -> end(verb, Exit.BAD_INPUT, failure.getMessage());
                   case IOException _ -> end(verb, Exit.FAILED, failure + ".");
                   default -> throw failure;
                 });

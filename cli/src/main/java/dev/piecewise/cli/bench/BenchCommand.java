@@ -1,0 +1,145 @@
+package dev.piecewise.cli.bench;
+
+import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.Ledger;
+import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.Traffic;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.ScratchCluster;
+import dev.piecewise.cli.cluster.ShapeOptions;
+import dev.piecewise.cli.cluster.Status.Health;
+import dev.piecewise.cli.cluster.Survey;
+import dev.piecewise.cli.cluster.TargetOptions;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    sortOptions = false,
+    showDefaultValues = true,
+    description = {
+      "Runs the ledger workload, open-loop, and audits it.",
+      "With neither --dir nor --connect it starts a cluster of its own, with --nodes 12 and"
+          + " --shards 256 unless told otherwise, and removes it afterwards. Exits with 1 if the"
+          + " audit fails; the report says whether the waits were within their limits."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 20_000;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Transfers offered each second.")
+  private double rate = 10_000;
+
+  @Option(
+      names = "--time",
+      paramLabel = "T",
+      description = "How long to measure, as 60s or 10m.",
+      defaultValue = "60s")
+  private Duration time;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "T",
+      description = "Load before that, not measured.",
+      defaultValue = "20s")
+  private Duration warmUp;
+
+  @Option(names = "--accounts", paramLabel = "N", description = "Accounts, all of them stored.")
+  private int accounts = 1_000_000;
+
+  @Option(names = "--zipf", paramLabel = "S", description = "The skew; 0 is uniform.")
+  private double zipf = Ledger.ZIPF;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  private Long seed;
+
+  @Option(names = "--reuse", description = "Goes on from the balances that an earlier run left.")
+  private boolean reuse;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "From each load thread to each node, for transfers; as many again for reads.")
+  private int connections = 8;
+
+  @Option(names = "--json", description = "Prints one JSON document.")
+  private boolean json;
+
+  @Mixin private TargetOptions target;
+  @Mixin private ShapeOptions shape;
+
+  @Override
+  public Integer call() throws Exception {
+    int lanes = (int) Math.ceil(rate / TRANSFERS_PER_SECOND_FOR_A_LANE);
+    Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections));
+    BenchReport report;
+    if (target.isGiven()) {
+      if (!shape.isBlank()) {
+        throw new Exit(Exit.BAD_INPUT, "a running cluster is as it is: give its flags to up.");
+      }
+      report = run(target.config(), traffic);
+    } else {
+      try (var scratch = new ScratchCluster("bench")) {
+        progress("Starting a cluster for this run...");
+        report = run(scratch.up(shape.orElse(12, 256)).config(), traffic);
+      }
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(report));
+    } else {
+      report.print(out);
+    }
+    return report.auditPassed() ? Exit.HELD : Exit.FAILED;
+  }
+
+  private BenchReport run(ClusterConfig config, Traffic traffic)
+      throws IOException, InterruptedException {
+    long chosenSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
+    Survey survey = Survey.of(config);
+    long unavailable = survey.status().count(Health.UNAVAILABLE);
+    if (unavailable > 0) {
+      throw new Exit(Exit.FAILED, unavailable + " shards do not serve: see status.");
+    }
+    Ledger ledger =
+        Exit.onBadInput(() -> new Ledger(survey.forClients(), accounts, zipf, chosenSeed));
+    progress("%s %,d accounts...".formatted(reuse ? "Reading" : "Opening", accounts));
+    if (reuse) {
+      ledger.adoptAccounts();
+    } else {
+      ledger.openAccounts();
+    }
+
+    progress("Warming up for %d s...".formatted(warmUp.toSeconds()));
+    Figures figures;
+    Costs costs;
+    try (Load load = ledger.offer(traffic)) {
+      load.awaitWarmUp();
+      Survey before = Survey.of(config);
+      progress("Measuring for %d s...".formatted(time.toSeconds()));
+      figures = load.await();
+      costs = Costs.between(before, Survey.of(config), figures.committed());
+    }
+
+    progress("Auditing...");
+    var setting =
+        new BenchReport.Setting(
+            config.nodes().size(), config.shards(), accounts, zipf, chosenSeed, rate);
+    return new BenchReport(setting, figures, costs, ledger.audit());
+  }
+
+  private void progress(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.piecewise.cli.bench;
+
+import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.Figures.Spread;
+import dev.piecewise.audit.ledger.Verdict;
+import java.io.PrintWriter;
+
+/** The result of {@code bench}. It counts only if {@code auditPassed}. */
+record BenchReport(
+    Setting setting,
+    double committedPerSecond,
+    boolean withinLimits,
+    boolean auditPassed,
+    Figures figures,
+    Costs costs,
+    Verdict audit) {
+  /** What was run. */
+  record Setting(
+      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond) {}
+
+  BenchReport(Setting setting, Figures figures, Costs costs, Verdict audit) {
+    this(
+        setting,
+        figures.committedPerSecond(),
+        figures.withinLimits(),
+        audit.passed(),
+        figures,
+        costs,
+        audit);
+  }
+
+  void print(PrintWriter out) {
+    out.printf(
+        "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
+        setting.shards, setting.nodes, setting.accounts, setting.zipf, setting.seed);
+    out.printf(
+        "Offered %,.0f transfers/s for %.0f s: %,d committed, %,d declined."
+            + " Requests unanswered: %,d. Resends: %,d.%n%n",
+        setting.offeredPerSecond,
+        figures.seconds(),
+        figures.committed(),
+        figures.declined(),
+        figures.unanswered(),
+        figures.resends());
+    printWaits(out);
+    printCosts(out);
+    printAudit(audit, out);
+    out.printf(
+        "%,.0f committed transfers/s, %s the limits (p99 %.0f ms, p99.9 %.0f ms).%n",
+        committedPerSecond,
+        withinLimits ? "within" : "NOT within",
+        Figures.P99_LIMIT_MS,
+        Figures.P999_LIMIT_MS);
+  }
+
+  private void printWaits(PrintWriter out) {
+    out.printf(
+        "%-22s %12s %9s %9s %9s %9s%n", "Waits, in ms", "count", "p50", "p99", "p99.9", "longest");
+    printRow(out, "all requests", figures.all());
+    printRow(out, "transfers", figures.transfers());
+    printRow(out, "reads", figures.reads());
+    printRow(out, "ten hottest accounts", figures.hottest());
+    printRow(out, "the worst of those", figures.worstOfHottest());
+    out.printf(
+        "p99 is within its limit in %d of %d ten-second windows.%n%n",
+        figures.windowsWithinLimit(), figures.windows().size());
+  }
+
+  private static void printRow(PrintWriter out, String label, Spread waits) {
+    out.printf(
+        "  %-20s %,12d %9.1f %9.1f %9.1f %9.1f%n",
+        label, waits.count(), waits.p50Ms(), waits.p99Ms(), waits.p999Ms(), waits.longestMs());
+  }
+
+  private void printCosts(PrintWriter out) {
+    out.printf(
+        "For each commit the nodes used %,.0f microseconds of CPU and wrote %,.0f bytes.%n"
+            + "They hold %,d MiB, and the largest peaked at %,d MiB. Leader changes: %d.%n",
+        costs.cpuMicrosPerCommit(),
+        costs.writtenBytesPerCommit(),
+        costs.residentBytes() >> 20,
+        costs.largestPeakResidentBytes() >> 20,
+        costs.leaderChanges());
+    if (costs.nodesMissed() > 0) {
+      out.printf("That leaves out %d nodes, which were down or restarted.%n", costs.nodesMissed());
+    }
+  }
+
+  static void printAudit(Verdict audit, PrintWriter out) {
+    if (audit.passed()) {
+      out.printf(
+          "The audit passed: %,d balances are exact, and %,d of %,d transfers have journal"
+              + " entries, just those that committed.%n",
+          audit.accounts(), audit.committed(), audit.transfers());
+    } else {
+      out.printf("The audit FAILED, with %,d violations:%n", audit.violations());
+      audit.examples().forEach(example -> out.println("  " + example));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.piecewise.cli.bench;
+
+import dev.piecewise.cli.cluster.Survey;
+import dev.piecewise.store.server.node.NodeReport;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * What the nodes spent on a load. Reads and declines are charged to the commits.
+ *
+ * @param leaderChanges elections won. The benchmark injects no faults, so unless someone else did,
+ *     each was needless
+ * @param nodesMissed nodes that were down or restarted, whose costs are unknown and left out
+ */
+record Costs(
+    double cpuMicrosPerCommit,
+    double writtenBytesPerCommit,
+    long residentBytes,
+    long largestPeakResidentBytes,
+    long leaderChanges,
+    int nodesMissed) {
+  static Costs between(Survey before, Survey after, long commits) {
+    List<NodeReport> steady =
+        after.reports().values().stream()
+            .filter(now -> before.reports().containsKey(now.id()))
+            .filter(now -> before.reports().get(now.id()).pid() == now.pid())
+            .toList();
+    return new Costs(
+        1e3 * growth(before, steady, node -> node.usage().cpuMillis()) / commits,
+        (double) growth(before, steady, node -> node.usage().writtenBytes()) / commits,
+        steady.stream().mapToLong(node -> node.usage().residentBytes()).sum(),
+        steady.stream().mapToLong(node -> node.usage().peakResidentBytes()).max().orElse(0),
+        growth(before, steady, NodeReport::elections),
+        after.config().nodes().size() - steady.size());
+  }
+
+  private static long growth(
+      Survey before, List<NodeReport> after, ToLongFunction<NodeReport> counter) {
+    return after.stream()
+        .mapToLong(
+            now -> counter.applyAsLong(now) - counter.applyAsLong(before.reports().get(now.id())))
+        .sum();
+  }
+}

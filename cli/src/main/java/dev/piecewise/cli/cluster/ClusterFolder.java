@@ -1,0 +1,91 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.StoreNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The folder of a local cluster: {@code cluster.json}, and for each node a data folder, a log and a
+ * pid file.
+ *
+ * <p>A cluster exists exactly when {@code cluster.json} does, and no node runs before. That file
+ * begins as {@code founding.json} and is renamed once every node's folder is ready. So a leftover
+ * {@code founding.json} proves that the folders beside it never served and may be made again, and
+ * nothing else ever allows that.
+ */
+public record ClusterFolder(Path path) {
+  public ClusterFolder {
+    path = realPath(path.toAbsolutePath().normalize());
+  }
+
+  /** Processes are recognised by their folders, so each folder must have just one spelling. */
+  private static Path realPath(Path path) {
+    try {
+      return path.toRealPath();
+    } catch (IOException _) {
+      return realPath(path.getParent()).resolve(path.getFileName());
+    }
+  }
+
+  public Path data(int node) {
+    return path.resolve("node-" + node);
+  }
+
+  public Path log(int node) {
+    return path.resolve("node-" + node + ".log");
+  }
+
+  Path pidFile(int node) {
+    return path.resolve("node-" + node + ".pid");
+  }
+
+  Path configFile() {
+    return path.resolve("cluster.json");
+  }
+
+  Optional<ClusterConfig> config() {
+    return Optional.of(configFile()).filter(Files::exists).map(Folders::readConfig);
+  }
+
+  /** Keeps out any other command that would start or stop nodes here. */
+  Closeable lock() throws IOException {
+    Files.createDirectories(path);
+    var file =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (file.tryLock() == null) {
+      file.close();
+      throw new Exit(Exit.BAD_INPUT, path + " is in use by another up, down or start.");
+    }
+    return file;
+  }
+
+  /** Makes a new cluster here, where there is none. */
+  void found(ClusterConfig config) throws IOException {
+    Path intent = path.resolve("founding.json");
+    if (Files.exists(intent)) {
+      for (int node = 0; node < Folders.readConfig(intent).nodes().size(); node++) {
+        Folders.erase(data(node));
+      }
+    }
+    try (var strays = Files.newDirectoryStream(path, "node-*")) {
+      if (strays.iterator().hasNext()) {
+        throw new Exit(
+            Exit.BAD_INPUT,
+            path + " holds nodes but no cluster.json: put that back, or choose another folder.");
+      }
+    }
+    Folders.writeConfig(intent, config);
+    IntStream.range(0, config.nodes().size())
+        .parallel()
+        .forEach(node -> StoreNode.found(config, node, data(node)));
+    Folders.rename(intent, configFile());
+  }
+}

@@ -1,0 +1,17 @@
+package dev.piecewise.cli.cluster;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The flag that names a local cluster. */
+class FolderOption {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A local cluster's folder. Default: .piecewise/cluster, beside the launcher.")
+  Path dir;
+
+  ClusterFolder folder() {
+    return new ClusterFolder(dir == null ? Folders.home().resolve("cluster") : dir);
+  }
+}

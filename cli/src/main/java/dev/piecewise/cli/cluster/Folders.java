@@ -1,0 +1,68 @@
+package dev.piecewise.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+
+/** Files and folders on the operator's machine. */
+public final class Folders {
+  private Folders() {}
+
+  /** Where clusters go unless a folder is named: {@code .piecewise}, beside the launcher. */
+  public static Path home() {
+    return Path.of(System.getProperty("piecewise.root", "."), ".piecewise").toAbsolutePath();
+  }
+
+  /** Deletes a folder with all that is in it, if it exists. */
+  public static void erase(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (var paths = Files.walk(folder)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  static ClusterConfig readConfig(Path file) {
+    try {
+      return Json.read(Files.readString(file), ClusterConfig.class);
+    } catch (IOException _) {
+      throw new Exit(Exit.BAD_INPUT, "cannot read " + file + ".");
+    } catch (IllegalArgumentException failure) {
+      throw new Exit(Exit.BAD_INPUT, file + " is not valid: " + failure.getMessage() + ".");
+    }
+  }
+
+  /** After a crash the file is either as it was or complete. */
+  static void writeConfig(Path file, ClusterConfig config) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".next");
+    Files.deleteIfExists(draft);
+    try (var out = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (var bytes = ByteBuffer.wrap((Json.write(config) + "\n").getBytes(UTF_8));
+          bytes.hasRemaining(); ) {
+        out.write(bytes);
+      }
+      out.force(true);
+    }
+    rename(draft, file);
+  }
+
+  /** Atomic and durable. */
+  static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    try (var folder = FileChannel.open(to.getParent())) {
+      folder.force(true);
+    }
+  }
+}

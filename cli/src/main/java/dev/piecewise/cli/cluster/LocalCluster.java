@@ -1,0 +1,195 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.Status.Health;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A cluster on this machine, with a process for each node. */
+public record LocalCluster(ClusterFolder folder, ClusterConfig config) {
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** The cluster that {@code up} made in a folder. */
+  public static LocalCluster in(ClusterFolder folder) {
+    return new LocalCluster(
+        folder,
+        folder
+            .config()
+            .orElseThrow(
+                () ->
+                    new Exit(
+                        Exit.BAD_INPUT,
+                        "there is no cluster in " + folder.path() + ": start one with up.")));
+  }
+
+  /** Founds a cluster or resumes the one that is there, and returns once every shard serves. */
+  public static LocalCluster up(ClusterFolder folder, ShapeOptions shape)
+      throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      Optional<ClusterConfig> before = folder.config();
+      var cluster = new LocalCluster(folder, shape.applyTo(before));
+      if (before.isEmpty()) {
+        Ports.requireFree(cluster.config.nodes());
+        folder.found(cluster.config);
+      } else if (!before.get().equals(cluster.config)) {
+        if (cluster.ids().stream().anyMatch(id -> cluster.process(id).isPresent())) {
+          throw new Exit(
+              Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
+        }
+        Ports.requireFree(cluster.config.nodes());
+        Folders.writeConfig(folder.configFile(), cluster.config);
+      }
+      cluster.launch(cluster.ids());
+      cluster.awaitServing();
+      return cluster;
+    }
+  }
+
+  /** Starts one node on whatever its folder holds, and returns once it answers. */
+  public void start(int id) throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      launch(List.of(id));
+    }
+  }
+
+  /** Stops every node, by force if need be. That loses nothing: start-up is always recovery. */
+  public void down() throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      List<ProcessHandle> running = ids().stream().flatMap(id -> process(id).stream()).toList();
+      running.forEach(ProcessHandle::destroy);
+      if (!awaitGone(ids())) {
+        running.forEach(ProcessHandle::destroyForcibly);
+        requireGone(ids());
+      }
+    }
+  }
+
+  /** As {@code kill -9} does, to all the given nodes at once. */
+  public void kill(List<Integer> ids) throws InterruptedException {
+    ids.stream()
+        .flatMap(id -> process(id).stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    requireGone(ids);
+  }
+
+  public List<Integer> ids() {
+    return IntStream.range(0, config.nodes().size()).boxed().toList();
+  }
+
+  public Optional<ProcessHandle> process(int id) {
+    return new NodeProcess(folder, id).find();
+  }
+
+  public Survey survey() {
+    return Survey.of(config);
+  }
+
+  /** Unlike the nodes themselves, this knows the folder and process of one that does not answer. */
+  public Status status() {
+    return survey().status(id -> process(id).map(ProcessHandle::pid), folder::data);
+  }
+
+  /** The first status that satisfies a condition, if one does within a time. */
+  public Optional<Status> await(Duration limit, Predicate<Status> condition)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(limit);
+    while (true) {
+      Optional<Status> status = Optional.of(status()).filter(condition);
+      if (status.isPresent() || Instant.now().isAfter(deadline)) {
+        return status;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private void awaitServing() throws InterruptedException {
+    if (await(START_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+      throw new Exit(
+          Exit.FAILED,
+          "%d shards still do not serve after %d s: see the logs in %s."
+              .formatted(
+                  status().count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+    }
+    // A shard survives a fault only once its third replica has caught up, which is usually at once.
+    await(CATCH_UP_LIMIT, Status::allHealthy);
+  }
+
+  /** Sees to it that these nodes answer. If one cannot start, stops those that it started. */
+  private void launch(List<Integer> ids) throws IOException, InterruptedException {
+    Map<Integer, Process> spawned = new HashMap<>();
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    boolean launched = false;
+    try {
+      List<Integer> silent = survey().silentAmong(ids);
+      while (!silent.isEmpty()) {
+        for (int id : silent) {
+          keepStarting(id, spawned);
+        }
+        if (Instant.now().isAfter(deadline)) {
+          throw new Exit(
+              Exit.FAILED, "node " + silent.getFirst() + " runs but does not answer its clients.");
+        }
+        Thread.sleep(POLL);
+        silent = survey().silentAmong(ids);
+      }
+      launched = true;
+    } finally {
+      if (!launched) {
+        spawned.values().forEach(Process::destroyForcibly);
+        for (Process process : spawned.values()) {
+          process.waitFor();
+        }
+      }
+    }
+  }
+
+  /** A process that is not ours may be starting, paused or dying, so it is left to show which. */
+  private void keepStarting(int id, Map<Integer, Process> spawned) throws IOException {
+    var node = new NodeProcess(folder, id);
+    Process ours = spawned.get(id);
+    if (ours == null && node.find().isEmpty()) {
+      Ports.requireFree(List.of(config.node(id)));
+      spawned.put(id, node.spawn(processorsForEach()));
+    } else if (ours != null && !ours.isAlive()) {
+      throw ours.exitValue() == Exit.BAD_INPUT
+          ? new Exit(Exit.BAD_INPUT, "node " + id + " cannot start: " + node.lastWords())
+          : new Exit(
+              Exit.FAILED, "node " + id + " died as it started: see " + folder.log(id) + ".");
+    }
+  }
+
+  /** Each JVM sizes its pools by the processors it sees, and these share one machine. */
+  private int processorsForEach() {
+    int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), config.nodes().size());
+    return Math.clamp(share, 2, 8);
+  }
+
+  private void requireGone(List<Integer> ids) throws InterruptedException {
+    if (!awaitGone(ids)) {
+      throw new Exit(Exit.FAILED, "a node in " + folder.path() + " survives being killed.");
+    }
+  }
+
+  private boolean awaitGone(List<Integer> ids) throws InterruptedException {
+    Instant deadline = Instant.now().plus(STOP_LIMIT);
+    while (ids.stream().anyMatch(id -> process(id).isPresent())) {
+      if (Instant.now().isAfter(deadline)) {
+        return false;
+      }
+      Thread.sleep(POLL.dividedBy(10));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.server.node.StoreNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Runs one node in the foreground, for real machines.",
+      "Every node gets the same description of the cluster, from a file or from flags. To make a"
+          + " new cluster, first run this once with --found for each node. A node that starts on an"
+          + " empty folder never founds anything: it waits to copy its shards from the others."
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--id", required = true, description = "This node's place in the list, from 0.")
+  private int id;
+
+  @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
+  private Path data;
+
+  @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
+  private boolean found;
+
+  @Option(names = "--pid-file", paramLabel = "FILE", description = "Where to write the process id.")
+  private Path pidFile;
+
+  @ArgGroup(multiplicity = "1")
+  private Description description;
+
+  @Mixin private TuningOptions tuning;
+
+  private static final class Description {
+    @Option(names = "--config", paramLabel = "FILE", description = "The cluster, as JSON.")
+    Path file;
+
+    @ArgGroup(exclusive = false)
+    Flags flags;
+  }
+
+  private static final class Flags {
+    @Option(names = "--cluster", paramLabel = "NAME", required = true, description = "Its name.")
+    String name;
+
+    @Option(names = "--shards", paramLabel = "N", required = true, description = "Its shards.")
+    int shards;
+
+    @Option(
+        names = "--member",
+        paramLabel = "CLIENT,PEER",
+        required = true,
+        description = "A node's two addresses, each HOST:PORT. Once for each node, in order.")
+    List<String> members;
+
+    @Option(
+        names = "--coordinator",
+        paramLabel = "CLIENT,PEER",
+        description = "The same for a node that holds no shards. Their ids follow the members'.")
+    List<String> coordinators = new ArrayList<>();
+
+    ClusterConfig config() {
+      var nodes = new ArrayList<Member>();
+      members.forEach(addresses -> nodes.add(member(addresses, false)));
+      coordinators.forEach(addresses -> nodes.add(member(addresses, true)));
+      return new ClusterConfig(name, shards, nodes, null);
+    }
+
+    private static Member member(String addresses, boolean coordinatorOnly) {
+      String[] both = addresses.split(",", -1);
+      if (both.length != 2) {
+        throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
+      }
+      return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
+    }
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    ClusterConfig config = Exit.onBadInput(this::config);
+    Member self = Exit.onBadInput(() -> config.node(id));
+    var out = spec.commandLine().getOut();
+    if (found) {
+      StoreNode.found(config, id, data);
+      out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
+      return Exit.HELD;
+    }
+    StoreNode node = StoreNode.open(config, id, data);
+    if (pidFile != null) {
+      // Only now: a second process on this folder has been refused, and must not hide the first.
+      Files.writeString(pidFile, ProcessHandle.current().pid() + "\n");
+    }
+    node.serve();
+    out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
+    // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
+    Thread.currentThread().join();
+    return Exit.HELD;
+  }
+
+  private ClusterConfig config() {
+    ClusterConfig given =
+        description.file == null
+            ? description.flags.config()
+            : Folders.readConfig(description.file);
+    return new ClusterConfig(
+        given.name(), given.shards(), given.nodes(), tuning.applyTo(given.tuning()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Piecewise;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The operating system's side of one node in a local cluster. */
+record NodeProcess(ClusterFolder folder, int id) {
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  /** The process, if it runs. Ids are reused, so it must also be working on this node's folder. */
+  Optional<ProcessHandle> find() {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(folder.pidFile(id)).strip()))
+          .filter(process -> hasArgument(process, folder.data(id)));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The nodes that this process has started in a folder, even those still starting. */
+  static List<ProcessHandle> childrenIn(ClusterFolder folder) {
+    return ProcessHandle.current()
+        .children()
+        .filter(process -> hasArgument(process, folder.configFile()))
+        .toList();
+  }
+
+  private static boolean hasArgument(ProcessHandle process, Path path) {
+    return process.info().arguments().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(path.toString()::equals);
+  }
+
+  /** Starts a process that outlives this one, and that acts as if it had so many processors. */
+  Process spawn(int processors) throws IOException {
+    var command = new ArrayList<String>();
+    if (Files.isExecutable(SETSID)) {
+      // In a session of its own, it is spared the Ctrl-C and the hang-up of this terminal.
+      command.add(SETSID.toString());
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(javaOptions(processors));
+    command.addAll(List.of(Piecewise.class.getName(), "node", "--id", Integer.toString(id)));
+    command.addAll(List.of("--data", folder.data(id).toString()));
+    command.addAll(List.of("--config", folder.configFile().toString()));
+    command.addAll(List.of("--pid-file", folder.pidFile(id).toString()));
+    var builder =
+        new ProcessBuilder(command)
+            .directory(folder.path().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(folder.log(id).toFile()));
+    // Not an argument: only the first 4 KiB of those can be read back.
+    builder.environment().put("CLASSPATH", classPath());
+    Process process = builder.start();
+    process.getOutputStream().close();
+    return process;
+  }
+
+  private static List<String> javaOptions(int processors) {
+    var options =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem",
+                "-XX:ActiveProcessorCount=" + processors,
+                "-Xmx2g",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10"));
+    String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
+    if (!extra.isEmpty()) {
+      options.addAll(List.of(extra.split("\\s+")));
+    }
+    return options;
+  }
+
+  private static String classPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  /** What a node that would not start said last, without the launcher's prefix. */
+  String lastWords() throws IOException {
+    List<String> lines = Files.readAllLines(folder.log(id));
+    return lines.isEmpty() ? "it said nothing." : lines.getLast().replaceFirst("^piecewise: ", "");
+  }
+}

@@ -1,0 +1,99 @@
+package dev.piecewise.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Tuning;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags that describe a local cluster. When it resumes, those not given stay as they were. */
+public final class ShapeOptions {
+  private static final int MOST_NODES = 1_000;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes that hold shards.")
+  private Integer nodes;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards, of three replicas each.")
+  private Integer shards;
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "More nodes, with no shards.")
+  private Integer coordinators;
+
+  @Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
+  private Integer port;
+
+  @Mixin private final TuningOptions tuning = new TuningOptions();
+
+  /** Fills in this size and some free ports, except where flags were given. */
+  public ShapeOptions orElse(int defaultNodes, int defaultShards) {
+    nodes = requireNonNullElse(nodes, defaultNodes);
+    shards = requireNonNullElse(shards, defaultShards);
+    if (port == null) {
+      port = Ports.freeFor(Math.clamp(nodes + requireNonNullElse(coordinators, 0), 0, MOST_NODES));
+    }
+    return this;
+  }
+
+  /** Whether no flag changes anything. */
+  public boolean isBlank() {
+    return nodes == null
+        && shards == null
+        && coordinators == null
+        && port == null
+        && tuning.applyTo(Tuning.DEFAULT).equals(Tuning.DEFAULT);
+  }
+
+  ClusterConfig applyTo(Optional<ClusterConfig> before) {
+    return Exit.onBadInput(() -> before.map(this::resumed).orElseGet(this::fresh));
+  }
+
+  private ClusterConfig fresh() {
+    return config(
+        UUID.randomUUID().toString(),
+        requireNonNullElse(nodes, 3),
+        requireNonNullElse(shards, 16),
+        requireNonNullElse(coordinators, 0),
+        requireNonNullElse(port, 7400),
+        Tuning.DEFAULT);
+  }
+
+  private ClusterConfig resumed(ClusterConfig before) {
+    int holders = before.holders().size();
+    return config(
+        before.name(),
+        unchanged("--nodes", nodes, holders),
+        unchanged("--shards", shards, before.shards()),
+        unchanged("--coordinators", coordinators, before.nodes().size() - holders),
+        requireNonNullElse(port, before.node(0).client().port()),
+        before.tuning());
+  }
+
+  private static int unchanged(String flag, Integer given, int founded) {
+    if (given != null && given != founded) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder was founded with " + flag + " " + founded + ", not " + given);
+    }
+    return founded;
+  }
+
+  private ClusterConfig config(
+      String name, int holders, int shardCount, int others, int firstPort, Tuning before) {
+    if (holders < 1 || others < 0 || (long) holders + others > MOST_NODES) {
+      throw new IllegalArgumentException(
+          "a local cluster has --nodes from 1, --coordinators from 0, and %d in all at most"
+              .formatted(MOST_NODES));
+    }
+    return new ClusterConfig(
+        name,
+        shardCount,
+        IntStream.range(0, holders + others)
+            .mapToObj(id -> Ports.member(id, firstPort, id >= holders))
+            .toList(),
+        tuning.applyTo(before));
+  }
+}

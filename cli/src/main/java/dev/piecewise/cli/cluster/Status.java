@@ -1,0 +1,67 @@
+package dev.piecewise.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.server.node.Address;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The state of a cluster, as {@code status --json} prints it. What is not known is null.
+ *
+ * @param directoryLeader null as long as the shard map is fixed, and so needs no directory
+ * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
+ */
+public record Status(List<Node> nodes, List<Shard> shards, Integer directoryLeader, long inDoubt) {
+  /** A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach. */
+  public record Node(
+      int id, Address client, Address peer, Long pid, String data, Life state, long coordinated) {}
+
+  /** A shard. Each of its {@code slots} is a first and a last slot. */
+  public record Shard(
+      int id, List<List<Integer>> slots, List<Integer> replicas, Integer leader, Health state) {}
+
+  public enum Life {
+    UP,
+    /** It serves clients, but some replica of its own does not count yet. */
+    RECOVERING,
+    DOWN;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public enum Health {
+    HEALTHY,
+    /** It serves, but would not if it lost another replica. */
+    DEGRADED,
+    UNAVAILABLE;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public long count(Health health) {
+    return shards.stream().filter(shard -> shard.state() == health).count();
+  }
+
+  public boolean allHealthy() {
+    return count(Health.HEALTHY) == shards.size();
+  }
+
+  public long ledBy(int node) {
+    return shards.stream().filter(shard -> Integer.valueOf(node).equals(shard.leader())).count();
+  }
+
+  public Shard ownerOf(int slot) {
+    return shards.stream()
+        .filter(shard -> shard.slots().stream().anyMatch(r -> r.get(0) <= slot && slot <= r.get(1)))
+        .findFirst()
+        .orElseThrow();
+  }
+}

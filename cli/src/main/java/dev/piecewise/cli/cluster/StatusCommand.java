@@ -1,0 +1,73 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.cluster.Status.Health;
+import dev.piecewise.store.server.node.Json;
+import java.io.PrintWriter;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Shows the state of a cluster's nodes and shards.")
+public final class StatusCommand implements Runnable {
+  private static final int MOST_SHARDS_LISTED = 16;
+
+  @Spec private CommandSpec spec;
+  @Mixin private TargetOptions target;
+
+  @Option(names = "--json", description = "Prints one JSON document, with every shard.")
+  private boolean json;
+
+  @Override
+  public void run() {
+    Status status = target.status();
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(status));
+    } else {
+      printNodes(status, out);
+      printShards(status, out);
+    }
+  }
+
+  private static void printNodes(Status status, PrintWriter out) {
+    String row = "%4s  %-10s  %-21s  %-21s  %8s  %6s  %5s  %11s%n";
+    out.printf(row, "node", "state", "client", "peer", "pid", "holds", "leads", "coordinated");
+    for (Status.Node node : status.nodes()) {
+      out.printf(
+          row,
+          node.id(),
+          node.state(),
+          node.client(),
+          node.peer(),
+          Objects.toString(node.pid(), "-"),
+          status.shards().stream().filter(shard -> shard.replicas().contains(node.id())).count(),
+          status.ledBy(node.id()),
+          node.coordinated());
+    }
+  }
+
+  private static void printShards(Status status, PrintWriter out) {
+    out.printf(
+        "%n%d shards: %d healthy, %d degraded, %d unavailable. Votes in doubt: %d.%n",
+        status.shards().size(),
+        status.count(Health.HEALTHY),
+        status.count(Health.DEGRADED),
+        status.count(Health.UNAVAILABLE),
+        status.inDoubt());
+    status.shards().stream()
+        .filter(shard -> shard.state() != Health.HEALTHY)
+        .sorted((one, other) -> other.state().compareTo(one.state()))
+        .limit(MOST_SHARDS_LISTED)
+        .forEach(
+            shard ->
+                out.printf(
+                    "  shard %d is %s: replicas %s, leader %s%n",
+                    shard.id(),
+                    shard.state(),
+                    shard.replicas(),
+                    Objects.toString(shard.leader(), "none")));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import picocli.CommandLine.Option;
+
+/** The flags that name a cluster to talk to, local or not. */
+public final class TargetOptions extends FolderOption {
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT",
+      description = "The client address of any node, in place of --dir.")
+  private String connect;
+
+  public boolean isGiven() {
+    return dir != null || connect != null;
+  }
+
+  public ClusterConfig config() {
+    if (connect == null) {
+      return LocalCluster.in(folder()).config();
+    }
+    if (dir != null) {
+      throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
+    }
+    return Survey.configAt(Exit.onBadInput(() -> Address.parse(connect)));
+  }
+
+  Status status() {
+    return connect == null ? LocalCluster.in(folder()).status() : Survey.of(config()).status();
+  }
+}

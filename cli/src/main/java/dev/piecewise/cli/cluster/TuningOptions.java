@@ -1,0 +1,52 @@
+package dev.piecewise.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piecewise.store.server.node.Tuning;
+import picocli.CommandLine.Option;
+
+/** The flags for a {@link Tuning}. One that is not given leaves its setting as it was. */
+final class TuningOptions {
+  @Option(names = "--allow-flush", negatable = true, description = "Lets clients use FLUSHALL.")
+  private Boolean allowFlush;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "SECONDS",
+      description = "How long the outcome of an id is remembered. Default: 3600.")
+  private Integer retentionSeconds;
+
+  @Option(
+      names = "--save-every",
+      paramLabel = "COMMANDS",
+      description = "How much a replica applies before it saves its table and cuts its log.")
+  private Integer saveEvery;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Event loops in each node. Default: as many as suit its processors.")
+  private Integer threads;
+
+  @Option(
+      names = "--sync-delay",
+      paramLabel = "MICROS",
+      description = "Added to each sync, to measure as if on a slower disk.")
+  private Integer syncDelayMicros;
+
+  @Option(
+      names = "--link-delay",
+      paramLabel = "MICROS",
+      description = "Added each way between nodes, to measure as if on a slower network.")
+  private Integer linkDelayMicros;
+
+  Tuning applyTo(Tuning before) {
+    return new Tuning(
+        requireNonNullElse(allowFlush, before.allowFlush()),
+        requireNonNullElse(retentionSeconds, before.retentionSeconds()),
+        requireNonNullElse(saveEvery, before.saveEvery()),
+        requireNonNullElse(threads, before.threads()),
+        requireNonNullElse(syncDelayMicros, before.syncDelayMicros()),
+        requireNonNullElse(linkDelayMicros, before.linkDelayMicros()));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Starts or resumes a local cluster, a process for each node.",
+      "Returns when every shard serves. A new cluster has --nodes 3 --shards 16 --coordinators 0"
+          + " --port 7400, unless told otherwise. A resumed one keeps what it had."
+    })
+public final class UpCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private FolderOption where;
+  @Mixin private ShapeOptions shape;
+
+  @Override
+  public Integer call() throws Exception {
+    LocalCluster cluster = LocalCluster.up(where.folder(), shape);
+    ClusterConfig config = cluster.config();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%d shards serve on %d nodes, from %s.%nTry: redis-cli -p %d%n",
+            config.shards(),
+            config.nodes().size(),
+            cluster.folder().path(),
+            config.node(0).client().port());
+    return Exit.HELD;
+  }
+}
