@@ -1,0 +1,81 @@
+package dev.piecewise.cli.wire;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+
+/** A client that shows replies byte for byte. Each char of a string stands for one byte. */
+final class RawClient implements AutoCloseable {
+  private final Socket socket;
+  private final InputStream in;
+
+  RawClient(int port) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(60_000);
+    in = new BufferedInputStream(socket.getInputStream());
+  }
+
+  String call(String... words) throws IOException {
+    return call(List.of(words));
+  }
+
+  String call(List<String> words) throws IOException {
+    send(List.of(words));
+    return reply();
+  }
+
+  /** Sends commands in one write. */
+  void send(List<List<String>> commands) throws IOException {
+    var bytes = new StringBuilder();
+    for (List<String> words : commands) {
+      bytes.append('*').append(words.size()).append("\r\n");
+      for (String word : words) {
+        bytes.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+      }
+    }
+    write(bytes.toString());
+  }
+
+  void write(String bytes) throws IOException {
+    socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+  }
+
+  String reply() throws IOException {
+    var reply = new StringBuilder(line());
+    char type = reply.charAt(0);
+    if ("$=*%".indexOf(type) >= 0) {
+      int count = Integer.parseInt(reply.substring(1).strip());
+      if (type == '*' || type == '%') {
+        for (int item = 0; item < (type == '%' ? 2 * count : count); item++) {
+          reply.append(reply());
+        }
+      } else if (count >= 0) {
+        reply.append(new String(in.readNBytes(count + 2), ISO_8859_1));
+      }
+    }
+    return reply.toString();
+  }
+
+  private String line() throws IOException {
+    var line = new StringBuilder();
+    for (int next = 0; next != '\n'; line.append((char) next)) {
+      next = in.read();
+      if (next < 0) {
+        throw new EOFException("the server closed the connection after: " + line);
+      }
+    }
+    return line.toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
