@@ -1,0 +1,235 @@
+package dev.piecewise.checker;
+
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.search.Checker;
+import dev.piecewise.checker.search.Replayer;
+import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.machine.Context;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** One declaration: these pieces, under these faults, keep these promises. Immutable. */
+public final class Check implements Cloneable {
+  /** The strongest thing that a check asks. Every check also tests safety. */
+  public enum Kind {
+    SAFETY,
+    REFINEMENT,
+    PROGRESS
+  }
+
+  /** When {@code ./piecewise check} runs a check without being given its name. */
+  public enum Occasion {
+    ALWAYS,
+    ON_REQUEST,
+    CONTROL
+  }
+
+  private final String name;
+  private Piece subject;
+  private Piece model;
+  private Piece environment;
+  private Faults faults = Faults.lossy();
+  private Search search = Search.exhaustive(Bounds.standard());
+  private List<Condition> invariants = List.of();
+  private List<Condition> goals = List.of();
+  private List<String> marks = List.of();
+  private List<Condition> finishes = List.of();
+  private List<Condition> constraints = List.of();
+  private List<Condition> damageGuards = List.of();
+  private List<Long> clockReadings = List.of(0L);
+  private Occasion occasion = Occasion.ALWAYS;
+
+  private Check(String name) {
+    this.name = name;
+  }
+
+  public static Check named(String name) {
+    return new Check(name);
+  }
+
+  /** The piece under test. */
+  public Check of(Piece piece) {
+    return change(check -> check.subject = piece);
+  }
+
+  /** The piece under test must do nothing visible that this model cannot. */
+  public Check refines(Piece abstraction) {
+    return change(check -> check.model = abstraction);
+  }
+
+  /** Adds neighbours of the piece under test, usually models. */
+  public Check within(Piece neighbours) {
+    return change(
+        check ->
+            check.environment = environment == null ? neighbours : environment.and(neighbours));
+  }
+
+  public Check faults(Faults possible) {
+    return change(check -> check.faults = possible);
+  }
+
+  public Check search(Search how) {
+    return change(check -> check.search = how);
+  }
+
+  /** Must hold in every state. */
+  public Check invariant(String name, Predicate<View> holds) {
+    return change(check -> check.invariants = Lists.plus(invariants, new Condition(name, holds)));
+  }
+
+  /** Must hold in some state, so that the check cannot pass by doing nothing. */
+  public Check reaches(String name, Predicate<View> holds) {
+    return change(check -> check.goals = Lists.plus(goals, new Condition(name, holds)));
+  }
+
+  /** Some handler must call {@link Context#mark} with each of these. */
+  public Check reachesMark(String... names) {
+    return change(check -> check.marks = Lists.concat(marks, List.of(names)));
+  }
+
+  /** Once faults stop, this comes to hold, from whatever state. */
+  public Check finishes(String name, Predicate<View> done) {
+    return change(check -> check.finishes = Lists.plus(finishes, new Condition(name, done)));
+  }
+
+  /** A bound of the check's own: no step is taken from a state where this is false. */
+  public Check onlyWhile(String name, Predicate<View> holds) {
+    return change(check -> check.constraints = Lists.plus(constraints, new Condition(name, holds)));
+  }
+
+  /** An assumption: a disk is emptied or rolled back only in states where this holds. */
+  public Check damageOnlyWhen(String name, Predicate<View> holds) {
+    return change(
+        check -> check.damageGuards = Lists.plus(damageGuards, new Condition(name, holds)));
+  }
+
+  /** What {@link Context#clockMillis} may return, in any order. */
+  public Check clockReadings(long... millis) {
+    if (millis.length == 0) {
+      throw new IllegalArgumentException("a clock needs at least one reading");
+    }
+    return change(check -> check.clockReadings = Arrays.stream(millis).boxed().toList());
+  }
+
+  /** Runs only when it is asked for by name: it is long, or fails on purpose. */
+  public Check onRequest() {
+    return change(check -> check.occasion = Occasion.ON_REQUEST);
+  }
+
+  /** Runs under {@code --whole}: real pieces together, without models. */
+  public Check control() {
+    return change(check -> check.occasion = Occasion.CONTROL);
+  }
+
+  public Result run() {
+    return run(Options.standard());
+  }
+
+  public Result run(Options options) {
+    return new Checker(this, options).run();
+  }
+
+  /** Runs a trace of this check again, step for step. */
+  public Replay replay(Path trace) {
+    return replay(trace, Options.standard());
+  }
+
+  public Replay replay(Path trace, Options options) {
+    return Replayer.replay(this, TraceFile.read(trace), options);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Kind kind() {
+    return model != null ? Kind.REFINEMENT : finishes.isEmpty() ? Kind.SAFETY : Kind.PROGRESS;
+  }
+
+  public Piece subject() {
+    if (subject == null) {
+      throw new CompositionError(
+          "The check %s has nothing to test. Give it a piece with of(...).", name);
+    }
+    return subject;
+  }
+
+  public Optional<Piece> model() {
+    return Optional.ofNullable(model);
+  }
+
+  public Optional<Piece> environment() {
+    return Optional.ofNullable(environment);
+  }
+
+  /** A piece together with this check's neighbours. */
+  public Piece surrounding(Piece piece) {
+    return environment == null ? piece : piece.and(environment);
+  }
+
+  public Faults faults() {
+    return faults;
+  }
+
+  public Search search() {
+    return search;
+  }
+
+  public List<Condition> invariants() {
+    return invariants;
+  }
+
+  public List<Condition> goals() {
+    return goals;
+  }
+
+  public List<String> marks() {
+    return marks;
+  }
+
+  public List<Condition> finishes() {
+    return finishes;
+  }
+
+  public List<Condition> constraints() {
+    return constraints;
+  }
+
+  public List<Condition> damageGuards() {
+    return damageGuards;
+  }
+
+  public List<Long> clockReadings() {
+    return clockReadings;
+  }
+
+  public Occasion occasion() {
+    return occasion;
+  }
+
+  /** The given bounds, with every other limit that this check sets. */
+  public String describe(Bounds bounds) {
+    var text = new StringJoiner(", ").add(bounds.toString());
+    constraints.forEach(each -> text.add("while " + each.name()));
+    damageGuards.forEach(each -> text.add("damage only when " + each.name()));
+    if (clockReadings.size() > 1) {
+      text.add("clocks read " + clockReadings);
+    }
+    return text.toString();
+  }
+
+  private Check change(Consumer<Check> change) {
+    try {
+      var copy = (Check) clone();
+      change.accept(copy);
+      return copy;
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.piecewise.checker;
+
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.plan.Argument;
+import java.util.List;
+
+/**
+ * An argument that some checks add up to a claim about a whole system, which is never run as one.
+ * Immutable.
+ *
+ * @param whole the real pieces
+ * @param assumptions the models that nothing discharges
+ * @param anySize why checks at one size speak for another, or null if sizes must match
+ */
+public record Plan(
+    String name,
+    String claim,
+    List<Piece> whole,
+    List<Check> checks,
+    List<Assumption> assumptions,
+    String anySize) {
+  /** A model that is taken on trust. */
+  public record Assumption(Piece model, String why) {}
+
+  public static Plan named(String name) {
+    return new Plan(
+        name, "every assertion and monitor holds", List.of(), List.of(), List.of(), null);
+  }
+
+  public Plan claiming(String what) {
+    return new Plan(name, what, whole, checks, assumptions, anySize);
+  }
+
+  public Plan about(Piece... pieces) {
+    return new Plan(
+        name, claim, Lists.concat(whole, List.of(pieces)), checks, assumptions, anySize);
+  }
+
+  public Plan by(Check... more) {
+    return by(List.of(more));
+  }
+
+  public Plan by(List<Check> more) {
+    return new Plan(name, claim, whole, Lists.concat(checks, more), assumptions, anySize);
+  }
+
+  /** Lets a driver take the place of whatever a check leaves out. The claim then rests on that. */
+  public Plan assuming(Piece model, String why) {
+    return new Plan(
+        name, claim, whole, checks, Lists.plus(assumptions, new Assumption(model, why)), anySize);
+  }
+
+  /** Lets pieces with one name and the same classes speak for each other, whatever their sizes. */
+  public Plan atAnySize(String why) {
+    return new Plan(name, claim, whole, checks, assumptions, why);
+  }
+
+  /**
+   * Confirms, without running any check, that the checks would add up to the claim.
+   *
+   * @return the argument in words: what discharges what, and the assumptions and bounds it rests on
+   * @throws CompositionError if they would not
+   */
+  public String verify() {
+    return new Argument(this).verify();
+  }
+
+  /** Verifies the plan and runs its checks. The claim holds if every result passed. */
+  public List<Result> run(Options options) {
+    verify();
+    return checks.stream().map(check -> check.run(options)).toList();
+  }
+}

@@ -1,0 +1,37 @@
+package dev.piecewise.checker;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import java.util.List;
+import java.util.Map;
+
+/** A state, as predicates see it. They must not change anything in it. */
+public interface View {
+  /** Every running machine and every monitor of a class. */
+  <T> List<T> all(Class<T> type);
+
+  /** The one running machine or monitor of a class. */
+  default <T> T only(Class<T> type) {
+    List<T> all = all(type);
+    if (all.size() != 1) {
+      throw new IllegalStateException(
+          "expected one " + type.getSimpleName() + " but " + all.size() + " are running");
+    }
+    return all.getFirst();
+  }
+
+  /** The machine at an address, or null if none is running there. */
+  <T> T at(Ref<?> address, Class<T> type);
+
+  /** A machine's disk as it would read it, whether or not the machine is running. */
+  Map<Bytes, Object> disk(Ref<?> address);
+
+  /** The part of a machine's disk that is sure to survive a crash. */
+  Map<Bytes, Object> durableDisk(Ref<?> address);
+
+  /** How many messages are in flight, local and remote. */
+  int inFlight();
+
+  /** How many crashes there have been. */
+  int crashes();
+}

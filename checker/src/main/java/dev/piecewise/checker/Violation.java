@@ -1,0 +1,42 @@
+package dev.piecewise.checker;
+
+import java.util.Locale;
+
+/**
+ * What went wrong.
+ *
+ * @param promise one line that names what was broken, and is the same in every run that breaks it
+ *     so
+ * @param blames the piece whose owner should look first
+ */
+public record Violation(Kind kind, String promise, String blames, String detail) {
+  /** The ways to fail a check. */
+  public enum Kind {
+    ASSERTION,
+    MONITOR,
+    INVARIANT,
+    REFINEMENT,
+    PROGRESS,
+    /** A state or mark that the check was said to reach was never reached. */
+    UNREACHED,
+    NONDETERMINISM,
+    EXCEPTION,
+    /** A handler never returned. */
+    HANG,
+    /** A run broke a side condition of hiding or composition. */
+    COMPOSITION
+  }
+
+  public Violation {
+    promise = promise.replaceAll("\\R", " ");
+  }
+
+  /** The kind and the promise, which together identify a violation. */
+  public String headline() {
+    return kind.name().toLowerCase(Locale.ROOT) + ": " + promise;
+  }
+
+  public Violation blaming(String piece) {
+    return new Violation(kind, promise, piece, detail);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.piecewise.checker.junit;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Replay;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.trace.TraceFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.DynamicTest;
+
+/** Turns checks, plans and saved traces into ordinary JUnit tests. */
+public final class CheckTests {
+  private CheckTests() {}
+
+  /** A test for each plan, and for each check that is not on request. Inconclusive is a failure. */
+  public static Stream<DynamicTest> of(Suite suite) {
+    return of(suite, Options.standard().traces(Path.of("target", "traces")));
+  }
+
+  public static Stream<DynamicTest> of(Suite suite, Options options) {
+    return Stream.concat(
+        suite.plans().stream()
+            .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), plan::verify)),
+        suite.checks().stream()
+            .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST)
+            .map(
+                check ->
+                    DynamicTest.dynamicTest(
+                        check.name(), () -> assertPasses(check, options.suite(suite.getClass())))));
+  }
+
+  public static Result assertPasses(Check check, Options options) {
+    Result result = check.run(options.traces(options.traces().toAbsolutePath()));
+    Assertions.assertTrue(result.verdict().passed(), result::report);
+    return result;
+  }
+
+  /** A test for each trace in a folder: following it as far as possible must break nothing. */
+  public static Stream<DynamicTest> staysFixed(Suite suite, Path folder) {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".trace")).sorted().toList().stream()
+          .map(
+              file ->
+                  DynamicTest.dynamicTest(
+                      file.getFileName().toString(), () -> assertFixed(suite, file)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void assertFixed(Suite suite, Path file) {
+    String name = TraceFile.read(file).check();
+    Replay replay =
+        suite
+            .find(name)
+            .orElseThrow(() -> new AssertionError("the suite has no check " + name))
+            .replay(file);
+    Assertions.assertTrue(replay.violation().isEmpty(), replay::report);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.piecewise.checker.module;
+
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Interface;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** What a {@link Piece} is made of, with the side conditions that the declarations alone decide. */
+public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Watch> watches) {
+  /** A monitor, and the piece that it was attached to. */
+  public record Watch(String name, Supplier<? extends Monitor> factory, Scope scope) {}
+
+  public Scope scope() {
+    return new Scope(0, parts.size(), hidings);
+  }
+
+  public String name() {
+    return name(scope());
+  }
+
+  /** The names of the real parts in a scope, or of its models if it has no real part. */
+  public String name(Scope scope) {
+    List<Part> inside = parts.subList(scope.from(), scope.to());
+    boolean onlyModels = inside.stream().allMatch(Part::model);
+    return inside.stream()
+        .filter(part -> onlyModels || !part.model())
+        .map(Part::name)
+        .distinct()
+        .collect(Collectors.joining(" + "));
+  }
+
+  /** The interfaces that are bound here and not hidden. */
+  public Set<Interface<?>> exported() {
+    var faces = new LinkedHashSet<Interface<?>>();
+    for (int index = 0; index < parts.size(); index++) {
+      int part = index;
+      parts.get(part).faces().filter(face -> scope().shows(part, face)).forEach(faces::add);
+    }
+    return faces;
+  }
+
+  public Composition and(Composition other) {
+    requireKeepsOut(other);
+    other.requireKeepsOut(this);
+    parts.forEach(mine -> other.parts.forEach(theirs -> requireOneOwner(mine, theirs)));
+    int by = parts.size();
+    return new Composition(
+        Lists.concat(parts, other.parts),
+        Lists.concat(hidings, other.scope().shifted(by).hidings()),
+        Lists.concat(
+            watches,
+            other.watches.stream()
+                .map(each -> new Watch(each.name, each.factory, each.scope.shifted(by)))
+                .toList()));
+  }
+
+  private void requireKeepsOut(Composition other) {
+    for (Scope.Hiding hiding : hidings) {
+      if (other.exported().contains(hiding.face())) {
+        throw new CompositionError(
+            "Interface %s is private to %s, but %s binds it in public. Hide it there too, or rename"
+                + " one of them.",
+            hiding.face(), name(), other.name());
+      }
+    }
+  }
+
+  private static void requireOneOwner(Part mine, Part theirs) {
+    for (Interface<?> face : mine.faces().toList()) {
+      if (theirs
+          .faces()
+          .anyMatch(other -> other.name().equals(face.name()) && !other.equals(face))) {
+        throw new CompositionError(
+            "%s and %s have different interfaces that are both called %s. Give one another name.",
+            mine.name(), theirs.name(), face);
+      }
+      boolean siblings =
+          mine.addresses().findAny().isPresent()
+              && theirs.addresses().findAny().isPresent()
+              && mine.addresses().noneMatch(theirs::claims);
+      if (theirs.binding(face) != null && !siblings) {
+        throw new CompositionError(
+            "Interface %s is bound by both %s and %s. Rename it in one, or start them at different"
+                + " nodes or names.",
+            face, mine.name(), theirs.name());
+      }
+    }
+  }
+
+  public Composition hide(List<Interface<?>> faces) {
+    var all = new ArrayList<>(hidings);
+    for (Interface<?> face : faces) {
+      if (!exported().contains(face)) {
+        throw new CompositionError(
+            "Cannot hide interface %s, since %s does not bind it or has hidden it already. Compose"
+                + " with the piece that binds it first.",
+            face, name());
+      }
+      all.add(new Scope.Hiding(face, 0, parts.size()));
+    }
+    var hidden = new Composition(parts, List.copyOf(all), watches);
+    faces.forEach(hidden::requireNotCarried);
+    return hidden;
+  }
+
+  /** Whoever gets a reference may send to it, so no public message may hold a private one. */
+  private void requireNotCarried(Interface<?> secret) {
+    Set<Interface<?>> exported = exported();
+    if (exported.stream().anyMatch(face -> face.messages() == secret.messages())) {
+      return; // The types cannot tell the two apart, so each send is tested instead.
+    }
+    for (Interface<?> face : exported) {
+      for (Class<?> message : MessageTypes.of(face)) {
+        if (MessageTypes.canCarry(message, secret)) {
+          throw new CompositionError(
+              "Cannot hide interface %s, since the public message %s of %s carries a reference to"
+                  + " it. Hide %s with it, or take the reference out.",
+              secret, message.getSimpleName(), face, face);
+        }
+      }
+    }
+  }
+
+  public Composition rename(Interface<?> from, Interface<?> to) {
+    if (from.messages() != to.messages()) {
+      throw new CompositionError(
+          "Cannot rename interface %s to %s, since they take different messages. Declare %s with"
+              + " %s.",
+          from, to, to, from.messages().getSimpleName());
+    }
+    if (parts.stream()
+        .anyMatch(part -> part.binding(to) != null || part.links().containsValue(to))) {
+      throw new CompositionError(
+          "Cannot rename interface %s to %s, which %s uses already. Pick a new name.",
+          from, to, name());
+    }
+    return new Composition(
+        parts.stream().map(part -> part.renamed(from, to)).toList(),
+        scope().renamed(from, to).hidings(),
+        watches.stream()
+            .map(each -> new Watch(each.name, each.factory, each.scope.renamed(from, to)))
+            .toList());
+  }
+
+  /** A model can stand in for a piece only if the two look alike from outside. */
+  public void requireSameOutside(Composition model) {
+    for (Interface<?> face : exported()) {
+      if (!model.exported().contains(face)) {
+        throw new CompositionError(
+            "%s shows interface %s, but its model %s does not. Hide it, or bind it in the model.",
+            name(), face, model.name());
+      }
+    }
+    for (Interface<?> face : model.exported()) {
+      if (!exported().contains(face)) {
+        throw new CompositionError(
+            "The model %s shows interface %s, but %s does not. Hide it in the model, or bind it in"
+                + " both.",
+            model.name(), face, name());
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.piecewise.checker.module;
+
+import dev.piecewise.machine.Interface;
+import java.util.List;
+
+/**
+ * A piece inside a composition, as seen from outside: a run of parts, and what is hidden in it.
+ *
+ * @param to the index after its last part
+ */
+public record Scope(int from, int to, List<Hiding> hidings) {
+  /** An interface that is private to a run of parts. */
+  public record Hiding(Interface<?> face, int from, int to) {
+    public boolean contains(int part) {
+      return from <= part && part < to;
+    }
+  }
+
+  public boolean contains(int part) {
+    return from <= part && part < to;
+  }
+
+  /** Whether what a part does under an interface can be seen from outside. */
+  public boolean shows(int part, Interface<?> face) {
+    return contains(part)
+        && hidings.stream().noneMatch(each -> each.contains(part) && each.face.equals(face));
+  }
+
+  Scope shifted(int by) {
+    return new Scope(
+        from + by,
+        to + by,
+        hidings.stream().map(each -> new Hiding(each.face, each.from + by, each.to + by)).toList());
+  }
+
+  Scope renamed(Interface<?> old, Interface<?> face) {
+    return new Scope(
+        from,
+        to,
+        hidings.stream()
+            .map(each -> each.face.equals(old) ? new Hiding(face, each.from, each.to) : each)
+            .toList());
+  }
+}

@@ -1,0 +1,154 @@
+package dev.piecewise.checker.packed;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** One thread's way into a {@link StateSet}. It adds states in batches, to overlap cache misses. */
+public final class StateWriter {
+  static final int BATCH = 256;
+
+  private final StateSet set;
+  private final int[] ends = new int[BATCH + 1];
+  private final long[] hashes = new long[BATCH];
+  private final long[] candidates = new long[BATCH];
+  private final List<Block> written = new ArrayList<>();
+  private byte[] waiting = new byte[4096];
+  private int count;
+  private Block block;
+  private Block parent;
+
+  /** Keeps the compiler from dropping the loads that warm the cache. */
+  int warmth;
+
+  public StateWriter(StateSet set) {
+    this.set = set;
+  }
+
+  /** Says which block the states from now on are reached from. */
+  public void comeFrom(Block source) {
+    flush();
+    parent = source;
+  }
+
+  public void add(State state) {
+    ends[count + 1] = encode(state);
+    if (++count == BATCH) {
+      flush();
+    }
+  }
+
+  /** May miss a state that was added a moment ago. */
+  public boolean contains(State state) {
+    int from = ends[count];
+    int to = encode(state);
+    long hash = StateSet.hash(waiting, from, to);
+    long[] table = set.table;
+    for (int index = StateSet.indexOf(hash, table); ; index = StateSet.nextIndex(index, table)) {
+      long entry = (long) StateSet.ENTRIES.getAcquire(table, index);
+      if (entry == 0 || set.matches(entry, hash, waiting, from, to)) {
+        return entry != 0;
+      }
+    }
+  }
+
+  private int encode(State state) {
+    int needed = ends[count] + state.mostBytes() + Long.BYTES;
+    if (needed > waiting.length) {
+      waiting = Arrays.copyOf(waiting, 2 * needed);
+    }
+    return state.encode(waiting, ends[count]);
+  }
+
+  public void flush() {
+    if (count == 0) {
+      return;
+    }
+    for (int each = 0; each < count; each++) {
+      hashes[each] = StateSet.hash(waiting, ends[each], ends[each + 1]);
+    }
+    long stamp = set.lock.readLock();
+    while (set.isFull()) {
+      set.lock.unlockRead(stamp);
+      set.grow();
+      stamp = set.lock.readLock();
+    }
+    try {
+      long[] table = set.table;
+      prefetch(table);
+      int added = 0;
+      for (int each = 0; each < count; each++) {
+        added += insert(table, hashes[each], ends[each], ends[each + 1]) ? 1 : 0;
+      }
+      set.size.addAndGet(added);
+    } finally {
+      set.lock.unlockRead(stamp);
+      count = 0;
+    }
+  }
+
+  /** Warms the entries of a batch, and then the stored states that they seem to match. */
+  private void prefetch(long[] table) {
+    StateSet.prefetch(table, hashes, count);
+    int found = 0;
+    for (int each = 0; each < count; each++) {
+      int index = StateSet.indexOf(hashes[each], table);
+      long entry;
+      while ((entry = (long) StateSet.ENTRIES.getAcquire(table, index)) != 0
+          && !StateSet.hasTag(entry, hashes[each])) {
+        index = StateSet.nextIndex(index, table);
+      }
+      candidates[found] = entry;
+      found += entry == 0 ? 0 : 1;
+    }
+    int sum = 0;
+    for (int each = 0; each < found; each++) {
+      sum += set.bytesOf(candidates[each])[StateSet.offsetOf(candidates[each])];
+    }
+    warmth = sum;
+  }
+
+  private boolean insert(long[] table, long hash, int from, int to) {
+    for (int index = StateSet.indexOf(hash, table); ; ) {
+      long entry = (long) StateSet.ENTRIES.getAcquire(table, index);
+      if (entry == 0) {
+        if (claim(table, index, hash, from, to)) {
+          return true;
+        }
+      } else if (set.matches(entry, hash, waiting, from, to)) {
+        return false;
+      } else {
+        index = StateSet.nextIndex(index, table);
+      }
+    }
+  }
+
+  /** The bytes go first, so that whoever sees the entry can compare with them. */
+  private boolean claim(long[] table, int index, long hash, int from, int to) {
+    if (block == null || block.used + to - from > StateSet.BLOCK_BYTES) {
+      block = set.newBlock(to - from);
+      written.add(block);
+    }
+    System.arraycopy(waiting, from, block.bytes, block.used, to - from);
+    if (!StateSet.ENTRIES.compareAndSet(
+        table, index, 0L, StateSet.entry(hash, block, block.used))) {
+      return false;
+    }
+    block.used += to - from;
+    if (parent != null && (block.parents.isEmpty() || block.parents.getLast() != parent)) {
+      block.parents.add(parent);
+    }
+    return true;
+  }
+
+  /** Ends the blocks written since the last call, and returns them. No thread may be adding. */
+  public List<Block> takeBlocks() {
+    if (block != null) {
+      set.trim(block);
+      block = null;
+    }
+    List<Block> taken = List.copyOf(written);
+    written.clear();
+    return taken;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.piecewise.checker.plan;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.module.Composition;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The rules of a plan that are about faults and monitors, rather than about who stands for whom.
+ */
+final class Agreement {
+  private Agreement() {}
+
+  static void requireSameFaults(Plan plan) {
+    Check first = plan.checks().getFirst();
+    for (Check check : plan.checks()) {
+      boolean sameKinds =
+          check.faults().network() == first.faults().network()
+              && check.faults().crashes().equals(first.faults().crashes());
+      // Node numbers mean the same in two checks only if their sizes are the same.
+      boolean sameNodes =
+          plan.anySize() != null
+              || (nodesOf(check)
+                      .allMatch(
+                          node -> check.faults().mayCrash(node) == first.faults().mayCrash(node))
+                  && check.clockReadings().equals(first.clockReadings()));
+      if (!sameKinds || !sameNodes) {
+        throw refusal(
+            plan,
+            "the check %s has a %s, but %s has a %s, or their clocks differ. Give them the same"
+                + " faults",
+            first.name(),
+            first.faults(),
+            check.name(),
+            check.faults());
+      }
+    }
+  }
+
+  private static Stream<Integer> nodesOf(Check check) {
+    return check.surrounding(check.subject()).composition().parts().stream()
+        .flatMap(Part::addresses)
+        .map(Ref::node);
+  }
+
+  /**
+   * Each monitor of the whole must be in some check, watching the same pieces or their stand-ins,
+   * and seeing there everything that it sees in the whole.
+   */
+  static void requireMonitorsChecked(
+      Plan plan,
+      Function<Piece, List<Identity>> partsOf,
+      Function<Identity, Set<Identity>> standsFor) {
+    Function<Piece, Stream<Post>> posts =
+        piece ->
+            piece.composition().watches().stream()
+                .map(watch -> Post.of(piece, watch, partsOf, standsFor));
+    Set<Post> checked =
+        plan.checks().stream()
+            .map(check -> check.surrounding(check.subject()))
+            .flatMap(posts)
+            .collect(Collectors.toSet());
+    plan.whole().stream()
+        .flatMap(posts)
+        .filter(post -> !checked.contains(post))
+        .findFirst()
+        .ifPresent(
+            post -> {
+              throw refusal(
+                  plan,
+                  "no check has the monitor \"%s\" on %s, seeing interfaces %s. Attach it in a"
+                      + " check to those pieces or their models, with the same interfaces hidden",
+                  post.name,
+                  post.pieces,
+                  post.faces);
+            });
+  }
+
+  /** A monitor, the real pieces that it watches, and the interfaces of theirs that it sees. */
+  private record Post(String name, Frozen monitor, Set<Identity> pieces, Set<Interface<?>> faces) {
+    static Post of(
+        Piece piece,
+        Composition.Watch watch,
+        Function<Piece, List<Identity>> partsOf,
+        Function<Identity, Set<Identity>> standsFor) {
+      var pieces = new HashSet<Identity>();
+      var faces = new HashSet<Interface<?>>();
+      List<Identity> parts = partsOf.apply(piece);
+      IntStream.range(watch.scope().from(), watch.scope().to())
+          .forEach(
+              part -> {
+                pieces.addAll(standsFor.apply(parts.get(part)));
+                piece
+                    .composition()
+                    .parts()
+                    .get(part)
+                    .faces()
+                    .filter(face -> watch.scope().shows(part, face))
+                    .forEach(faces::add);
+              });
+      return new Post(watch.name(), Frozen.of(watch.factory().get()), pieces, faces);
+    }
+  }
+
+  static CompositionError refusal(Plan plan, String format, Object... arguments) {
+    return new CompositionError(
+        "The plan %s does not add up: %s.",
+        plan.name(), String.format(Locale.ROOT, format, arguments));
+  }
+}

@@ -1,0 +1,236 @@
+package dev.piecewise.checker.plan;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.module.Composition;
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.machine.Interface;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Applies the rules for plans in docs/semantics.md, which come from ModP's theorems 5.3 and 5.4.
+ */
+public final class Argument {
+  private final Plan plan;
+  private final boolean exact;
+  private final Set<Identity> whole = new LinkedHashSet<>();
+  private final Set<Identity> assumed = new HashSet<>();
+  private final Map<Identity, List<Check>> discharges = new LinkedHashMap<>();
+
+  public Argument(Plan plan) {
+    this.plan = plan;
+    exact = plan.anySize() == null;
+  }
+
+  public String verify() {
+    if (plan.whole().isEmpty() || plan.checks().isEmpty()) {
+      throw refusal("it needs pieces and checks. Give it both, with about(...) and by(...)");
+    }
+    plan.whole().forEach(piece -> whole.addAll(partsOf(piece)));
+    plan.assumptions().forEach(assumption -> assumed.addAll(partsOf(assumption.model())));
+    for (Check check : plan.checks()) {
+      check
+          .model()
+          .ifPresent(
+              model -> {
+                check.subject().composition().requireSameOutside(model.composition());
+                partsOf(model)
+                    .forEach(
+                        part ->
+                            discharges.computeIfAbsent(part, _ -> new ArrayList<>()).add(check));
+              });
+    }
+    plan.checks().forEach(this::requireNoSelfSupport);
+    plan.checks().forEach(this::requireCoversWhole);
+    plan.checks().forEach(this::requireModelsAsDischarged);
+    requireEveryPieceChecked();
+    Agreement.requireSameFaults(plan);
+    if (exact) {
+      Agreement.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
+    }
+    return describe();
+  }
+
+  private List<Identity> partsOf(Piece piece) {
+    return Identity.ofParts(piece, exact);
+  }
+
+  private List<Identity> partsOf(Check check) {
+    return partsOf(check.surrounding(check.subject()));
+  }
+
+  /** The pieces of the whole that a part takes the place of. */
+  private Set<Identity> standsFor(Identity part, List<Identity> via) {
+    if (via.contains(part)) {
+      throw refusal(
+          "the model %s stands for itself, by way of %s. Refine one of them with real code",
+          part, via);
+    } else if (whole.contains(part)) {
+      return Set.of(part);
+    } else if (!discharges.containsKey(part)) {
+      if (assumed.contains(part)) {
+        return Set.of();
+      }
+      throw refusal(
+          part.model()
+              ? "the model %s is used, but no check refines it%s. Add one, or state it with"
+                  + " assuming(...)"
+              : "the real piece %s is used, but the plan is not about it%s. Add it to about(...)",
+          part,
+          hintAbout(part));
+    }
+    Set<Identity> pieces = null;
+    for (Check check : discharges.get(part)) {
+      var these = new HashSet<Identity>();
+      partsOf(check.subject())
+          .forEach(inner -> these.addAll(standsFor(inner, Lists.plus(via, part))));
+      if (pieces != null && !pieces.equals(these)) {
+        throw refusal(
+            "the model %s stands for %s in one check and for %s in %s. Make two models",
+            part, pieces, these, check.name());
+      }
+      pieces = these;
+    }
+    return pieces;
+  }
+
+  private String hintAbout(Identity part) {
+    return Stream.concat(whole.stream(), discharges.keySet().stream())
+        .filter(other -> other.name().equals(part.name()))
+        .map(
+            other ->
+                other.code().equals(part.code())
+                    ? " at this size (see atAnySize)"
+                    : " with these interfaces and classes")
+        .findFirst()
+        .orElse("");
+  }
+
+  private void requireNoSelfSupport(Check check) {
+    for (Piece model : check.model().stream().toList()) {
+      partsOf(model).forEach(part -> standsFor(part, List.of()));
+      for (Identity part : Identity.ofParts(model, true)) {
+        if (Identity.ofParts(check.surrounding(check.subject()), true).contains(part)) {
+          throw refusal(
+              "the check %s assumes the model %s that it is to establish. Take it out of the"
+                  + " neighbours",
+              check.name(), part);
+        }
+      }
+    }
+  }
+
+  private void requireCoversWhole(Check check) {
+    var covered = new HashSet<Identity>();
+    var counted = new HashSet<Identity>();
+    List<Identity> parts = partsOf(check);
+    for (Identity part : parts) {
+      Set<Identity> pieces = standsFor(part, List.of());
+      if (exact && !counted.contains(part) && !Collections.disjoint(covered, pieces)) {
+        throw refusal(
+            "in the check %s, %s stands for a piece that is there already. Keep only one of them",
+            check.name(), part);
+      }
+      covered.addAll(pieces);
+      // The parts of one model stand for its pieces together.
+      discharges
+          .getOrDefault(part, List.of())
+          .forEach(source -> counted.addAll(partsOf(source.model().orElseThrow())));
+    }
+    List<Identity> missing = whole.stream().filter(piece -> !covered.contains(piece)).toList();
+    if (!missing.isEmpty() && Collections.disjoint(parts, assumed)) {
+      throw refusal(
+          "the check %s leaves out %s, which may do things that it never sees. Add it or its model",
+          check.name(), missing);
+    }
+  }
+
+  /** A stand-in must be used whole, and show no more than its discharge showed. */
+  private void requireModelsAsDischarged(Check check) {
+    Composition used = check.surrounding(check.subject()).composition();
+    List<Identity> parts = partsOf(check);
+    for (int index = 0; index < parts.size(); index++) {
+      for (Check source : discharges.getOrDefault(parts.get(index), List.of())) {
+        Piece model = source.model().orElseThrow();
+        if (!parts.containsAll(partsOf(model))) {
+          throw refusal(
+              "the check %s uses only a part of the model %s. Use it as %s refines it",
+              check.name(), model.name(), source.name());
+        }
+        for (Interface<?> face : used.parts().get(index).faces().toList()) {
+          if (!model.composition().exported().contains(face) && isShown(used, index, face)) {
+            throw refusal(
+                "the check %s can see interface %s of the model %s, but %s hides it. Hide it in"
+                    + " both",
+                check.name(), face, model.name(), source.name());
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isShown(Composition composition, int part, Interface<?> face) {
+    return composition.scope().shows(part, face);
+  }
+
+  private void requireEveryPieceChecked() {
+    for (Identity piece : whole) {
+      if (plan.checks().stream().noneMatch(check -> partsOf(check).contains(piece))) {
+        throw refusal("no check runs the real piece %s. Add one", piece);
+      }
+    }
+  }
+
+  private String describe() {
+    var text = new StringJoiner("\n");
+    text.add("Plan " + plan.name() + ": " + plan.claim());
+    discharges.forEach(
+        (model, checks) ->
+            text.add(
+                "  the model "
+                    + model
+                    + " stands for "
+                    + standsFor(model, List.of()).stream()
+                        .map(Identity::name)
+                        .sorted()
+                        .collect(Collectors.joining(" + "))
+                    + ", by "
+                    + checks.stream().map(Check::name).collect(Collectors.joining(", "))));
+    text.add("It rests on these assumptions and bounds:");
+    plan.assumptions()
+        .forEach(each -> text.add("  assumed: " + each.model().name() + " " + each.why()));
+    if (!exact) {
+      text.add("  assumed: what holds at the sizes checked holds at others: " + plan.anySize());
+    }
+    for (Check check : plan.checks()) {
+      String how = check.search() instanceof Search.Exhaustive ? "exhaustive" : "sampled";
+      text.add(
+          "  "
+              + check.name()
+              + ": "
+              + how
+              + "; "
+              + check.faults()
+              + "; "
+              + check.describe(check.search().bounds()));
+    }
+    return text.toString();
+  }
+
+  private CompositionError refusal(String format, Object... arguments) {
+    return Agreement.refusal(plan, format, arguments);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.packed.Catalog;
+import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.world.History;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/** Runs one check, and says honestly how far it got. */
+public final class Checker {
+  private final Check check;
+  private final Options options;
+  private Session session;
+  private BreadthFirst pass;
+  private long states;
+  private long storedBytes;
+
+  /** What has been established so far, in words. */
+  private final StringJoiner covered = new StringJoiner("; ");
+
+  private String caveat = "";
+
+  public Checker(Check check, Options options) {
+    this.check = check;
+    this.options = options;
+  }
+
+  public Result run() {
+    try (var crew = new Crew(options)) {
+      session = new Session(check, options, crew);
+      Verdict verdict = crew.supervise(this::search);
+      List<String> missing = session.coverage.missing();
+      return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
+    } catch (Counterexample found) {
+      summarize(null);
+      Evidence evidence = Evidence.of(session, found);
+      return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
+    } catch (GaveUp gaveUp) {
+      summarize(gaveUp.getMessage());
+      return result(
+          Verdict.INCONCLUSIVE,
+          null,
+          gaveUp.steps == null ? null : Evidence.undecided(session, gaveUp));
+    } catch (OutOfMemoryError _) {
+      summarize(Allowance.OUT_OF_MEMORY);
+      return result(Verdict.INCONCLUSIVE, null, null);
+    }
+  }
+
+  private Verdict search() {
+    Search last = check.search();
+    List<History> starts = List.of(History.EMPTY);
+    if (last instanceof Search.Staged staged) {
+      starts = find(staged);
+      covered.add("from " + starts.size() + " states where " + staged.goal().name());
+      last = staged.then();
+    }
+    if (last instanceof Search.Deep deep) {
+      var search = new DeepSearch(session, deep, starts, null, 0);
+      search.run();
+      caveat = search.caveat();
+      covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
+      return Verdict.SAMPLED;
+    }
+    exhaust(last.bounds(), starts);
+    // Everything after a few sampled starts is still only a sample of the whole.
+    return last == check.search() ? Verdict.EXHAUSTED : Verdict.SAMPLED;
+  }
+
+  private List<History> find(Search.Staged stage) {
+    List<History> starts =
+        stage.finder() instanceof Search.Staged earlier ? find(earlier) : List.of(History.EMPTY);
+    var finder =
+        (Search.Deep)
+            (stage.finder() instanceof Search.Staged earlier ? earlier.then() : stage.finder());
+    var search = new DeepSearch(session, finder, starts, stage.goal(), stage.starts());
+    search.run();
+    if (search.found().isEmpty()) {
+      session.allowance.requireTime();
+      throw new Counterexample(neverReaches(List.of(stage.goal().name())), List.of());
+    }
+    return search.found();
+  }
+
+  private void exhaust(Bounds target, List<History> starts) {
+    var catalog = new Catalog(session.wiring, session.coverage);
+    for (Bounds bounds : target.rising()) {
+      session.coverage.forgetCuts();
+      pass = new BreadthFirst(session, catalog, bounds);
+      pass.run(starts);
+      check.finishes().forEach(done -> new EveryStateFinishes(session, catalog, pass, done).run());
+      caveat =
+          String.format(
+              Locale.ROOT, "all %,d states within %s", pass.states(), check.describe(bounds));
+      options.progress().accept(check.name() + ": " + caveat);
+    }
+    covered.add(caveat);
+    List<String> cutBy = session.coverage.cutBy();
+    covered.add(
+        cutBy.isEmpty() ? "no bound cut anything off" : "cut off by " + String.join(", ", cutBy));
+    release();
+  }
+
+  /** Describes a search that ended early. */
+  private void summarize(String why) {
+    String reach =
+        pass == null
+            ? sampled()
+            : String.format(
+                Locale.ROOT,
+                "%,d states, complete to depth %d",
+                pass.states(),
+                pass.levels().size());
+    release();
+    covered.add((why == null ? "" : why + ", ") + "after " + reach);
+    if (!caveat.isEmpty()) {
+      covered.add("before that, " + caveat);
+    }
+  }
+
+  private void release() {
+    if (pass != null) {
+      states = pass.states();
+      storedBytes = pass.storedBytes();
+      pass = null;
+    }
+  }
+
+  private String sampled() {
+    return String.format(
+        Locale.ROOT, "%,d runs with %,d steps", session.schedules.sum(), session.steps.sum());
+  }
+
+  private Result unreached(List<String> missing) {
+    // A search that the clock ended may simply not have got there yet.
+    if (check.search() instanceof Search.Deep deep
+        ? session.schedules.sum() < deep.runs()
+        : check.search().samples() && session.allowance.isTimed()) {
+      covered.add("ran out of time before reaching " + String.join(", ", missing));
+      return result(Verdict.INCONCLUSIVE, null, null);
+    }
+    return result(Verdict.VIOLATED, neverReaches(missing), null);
+  }
+
+  private Violation neverReaches(List<String> missing) {
+    return new Violation(
+        Violation.Kind.UNREACHED,
+        "never reaches " + String.join(", ", missing),
+        session.wiring.subjectName(),
+        "The check tests less than it says. Raise its bounds, or see what keeps the pieces from"
+            + " getting there.");
+  }
+
+  private Result result(Verdict verdict, Violation violation, Path trace) {
+    return new Result(
+        check,
+        verdict,
+        states,
+        storedBytes,
+        session.schedules.sum(),
+        session.steps.sum(),
+        session.allowance.elapsedSeconds(),
+        session.coverage.cutBy(),
+        covered.toString(),
+        Optional.ofNullable(violation),
+        Optional.ofNullable(trace));
+  }
+}

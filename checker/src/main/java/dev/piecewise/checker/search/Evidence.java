@@ -1,0 +1,133 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * A violation that was run again from the beginning, shortened and written down.
+ *
+ * @param file null only if there is no run to show
+ */
+record Evidence(Violation violation, Path file) {
+  static Evidence of(Session session, Counterexample found) {
+    if (found.violation.kind() == Violation.Kind.UNREACHED) {
+      return new Evidence(found.violation, null);
+    }
+    Counterexample shown = found;
+    if (found.violation.kind() != Violation.Kind.HANG) {
+      try (var crew = new Crew(session.options)) {
+        shown = crew.supervise(() -> shorten(session, found));
+      } catch (Counterexample hang) {
+        shown = hang;
+      }
+    }
+    return new Evidence(shown.violation, write(session, shown.violation, shown.steps));
+  }
+
+  static Path undecided(Session session, GaveUp gaveUp) {
+    var doubt =
+        new Violation(
+            Violation.Kind.PROGRESS,
+            "undecided",
+            session.wiring.subjectName(),
+            gaveUp.getMessage());
+    return write(session, doubt, gaveUp.steps);
+  }
+
+  private static Counterexample shorten(Session session, Counterexample found) {
+    // The audit comes first, since a handler that is not deterministic explains any other symptom.
+    Counterexample confirmed = confirm(session, found);
+    if (confirmed == null) {
+      return new Counterexample(
+          new Violation(
+              Violation.Kind.NONDETERMINISM,
+              "a run did not repeat",
+              found.violation.blames(),
+              "It ended in \""
+                  + found.violation.headline()
+                  + "\", but not when it was run again. Look for static state, in monitors and"
+                  + " predicates too."),
+          found.steps);
+    }
+    return Objects.requireNonNullElse(
+        confirm(session, new Shrinker(session, confirmed).shrink()), confirmed);
+  }
+
+  /** Runs the steps under audit, and returns what goes wrong or null. */
+  private static Counterexample confirm(Session session, Counterexample found) {
+    try {
+      World world = session.newWorld(true);
+      Shrinker.follow(world, found.steps, false);
+      judgeEnd(world, found.violation.headline());
+      return null;
+    } catch (Counterexample confirmed) {
+      return confirmed;
+    } catch (GaveUp _) {
+      return null;
+    }
+  }
+
+  /** Looks for the violations that belong to a run's last state rather than to its last step. */
+  static void judgeEnd(World world, String headline) {
+    Check check = world.wiring().check;
+    try {
+      Stream.of(check.goals(), check.constraints(), check.damageGuards(), check.finishes())
+          .flatMap(List::stream)
+          .filter(condition -> headline.contains("the predicate \"" + condition.name() + "\""))
+          .forEach(condition -> condition.holds(world));
+    } catch (Found thrown) {
+      throw new Counterexample(thrown.violation, world.history().steps());
+    }
+    for (Condition done : check.finishes()) {
+      if (headline.equals("progress: " + done.name()) || headline.equals("progress: undecided")) {
+        Stuck.requireWayOut(world, done, Stuck.MOST_STATES);
+      }
+    }
+  }
+
+  private static Path write(Session session, Violation violation, List<Step> steps) {
+    var entries = new ArrayList<Trace.Entry>();
+    int safe =
+        violation.kind() == Violation.Kind.HANG ? Math.max(0, steps.size() - 1) : steps.size();
+    World world = null;
+    try {
+      world = session.newWorld(true);
+      for (Step step : steps.subList(0, safe)) {
+        if (!world.possible().contains(step.input())) {
+          break;
+        }
+        world.take(step);
+        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()));
+      }
+    } catch (Counterexample | GaveUp _) {
+      if (world != null) {
+        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()));
+      }
+    }
+    steps
+        .subList(entries.size(), steps.size())
+        .forEach(step -> entries.add(Trace.Entry.of(step, null)));
+    Class<?> suite = session.options.suite();
+    var trace =
+        new Trace(
+            session.check.name(),
+            suite == null ? "" : suite.getName(),
+            violation.headline(),
+            entries);
+    return TraceFile.write(trace, violation, session.options.traces());
+  }
+}

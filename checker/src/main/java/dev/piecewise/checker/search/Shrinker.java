@@ -1,0 +1,127 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Envelope;
+import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.world.World;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Shortens a counterexample by leaving steps out, for as long as the same promise still breaks. */
+final class Shrinker {
+  /**
+   * The work that shrinking may take, in steps, so that its result does not depend on the clock.
+   */
+  private static final long MOST_STEPS = 3_000_000;
+
+  private static final int MOST_STATES_WHEN_STUCK = 5_000;
+  private static final int STEPS_TO_SEE_IT_FINISH = 300;
+  private static final int STEPS_PER_STUCK_STATE = 20;
+
+  private final Session session;
+  private final boolean audited;
+  private Counterexample best;
+  private long work;
+
+  Shrinker(Session session, Counterexample found) {
+    this.session = session;
+    best = found;
+    audited =
+        found.violation.kind() == Violation.Kind.NONDETERMINISM
+            || found.violation.kind() == Violation.Kind.COMPOSITION;
+  }
+
+  Counterexample shrink() {
+    for (int before = Integer.MAX_VALUE; best.steps.size() < before; ) {
+      before = best.steps.size();
+      leaveOut(false);
+      leaveOut(true);
+    }
+    return best;
+  }
+
+  private void leaveOut(boolean loosely) {
+    for (int chunk = Math.max(1, best.steps.size() / 2); chunk >= 1; chunk /= 2) {
+      for (int end = best.steps.size();
+          end >= chunk && work < MOST_STEPS;
+          end = Math.min(end - chunk, best.steps.size())) {
+        List<Step> steps = best.steps;
+        attempt(
+            Lists.concat(steps.subList(0, end - chunk), steps.subList(end, steps.size())), loosely);
+      }
+    }
+  }
+
+  private void attempt(List<Step> steps, boolean loosely) {
+    work += (1L + steps.size()) * (audited ? 20 : 1);
+    try {
+      World world = session.newWorld(audited);
+      follow(world, steps, loosely);
+      if (best.violation.kind() == Violation.Kind.PROGRESS) {
+        judge(world, steps, loosely);
+      }
+    } catch (Counterexample found) {
+      if (found.violation.headline().equals(best.violation.headline())
+          && found.steps.size() < best.steps.size()) {
+        best = found;
+      }
+    } catch (GaveUp | Found _) {
+      work += (long) STEPS_PER_STUCK_STATE * MOST_STATES_WHEN_STUCK;
+    }
+  }
+
+  /** A short walk turns most candidates down for far less than listing their continuations. */
+  private void judge(World world, List<Step> steps, boolean loosely) {
+    List<Condition> named =
+        session.check.finishes().stream()
+            .filter(done -> done.name().equals(best.violation.promise()))
+            .toList();
+    work += STEPS_TO_SEE_IT_FINISH;
+    for (Condition done :
+        CalmWalk.unfinished(world, named, STEPS_TO_SEE_IT_FINISH, new SplittableRandom(0))) {
+      World again = session.newWorld(false);
+      follow(again, steps, loosely);
+      Stuck.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
+    }
+  }
+
+  /**
+   * Takes those of some steps that are possible.
+   *
+   * @param loosely whether a message that is not there may be replaced by one of its class
+   */
+  static void follow(World world, List<Step> steps, boolean loosely) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      List<Input> possible = world.possible();
+      Input input =
+          possible.contains(step.input())
+              ? step.input()
+              : possible.stream()
+                  .filter(each -> loosely && isAlike(each, step.input()))
+                  .findFirst()
+                  .orElse(null);
+      if (input != null) {
+        boolean crashFollows =
+            index + 1 < steps.size() && steps.get(index + 1).input() instanceof Input.CrashNode;
+        world.take(new Step(input, step.choices(), crashFollows ? step.cut() : Step.WHOLE));
+      }
+    }
+    if (world.dyingNode().isPresent()) {
+      world.take(new Step(world.possible().getFirst()));
+    }
+  }
+
+  private static boolean isAlike(Input one, Input other) {
+    return one instanceof Input.Deliver(Envelope mine)
+        && other instanceof Input.Deliver(Envelope theirs)
+        && mine.to().equals(theirs.to())
+        && mine.message().getClass() == theirs.message().getClass();
+  }
+}

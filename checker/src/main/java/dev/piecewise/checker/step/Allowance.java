@@ -1,0 +1,67 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Options;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.List;
+
+/** The time and memory that a search may use. */
+public final class Allowance {
+  public static final String OUT_OF_MEMORY = "ran out of memory";
+
+  /** Beyond this share of the old generation, the JVM would do little but collect garbage. */
+  private static final double FULL = 0.9;
+
+  private static final List<MemoryPoolMXBean> OLD_GENERATION =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(
+              pool ->
+                  pool.isCollectionUsageThresholdSupported() && pool.isUsageThresholdSupported())
+          .toList();
+
+  private final long startNanos = System.nanoTime();
+  private final Duration time;
+
+  public Allowance(Options options) {
+    time = options.time();
+  }
+
+  public double elapsedSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  public boolean isTimed() {
+    return time != null;
+  }
+
+  public boolean isTimeUp() {
+    return time != null && System.nanoTime() - startNanos > time.toNanos();
+  }
+
+  public void requireTime() {
+    if (isTimeUp()) {
+      throw new GaveUp("ran out of time");
+    }
+  }
+
+  public void requireHeap() {
+    if (isHeapFull()) {
+      System.gc(); // The last reading may be from before an earlier search ended.
+      if (isHeapFull()) {
+        throw new GaveUp(OUT_OF_MEMORY);
+      }
+    }
+  }
+
+  private static boolean isHeapFull() {
+    for (MemoryPoolMXBean pool : OLD_GENERATION) {
+      MemoryUsage usage = pool.getCollectionUsage();
+      if (usage.getMax() > 0 && usage.getUsed() > FULL * usage.getMax()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

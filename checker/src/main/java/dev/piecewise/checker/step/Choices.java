@@ -1,0 +1,62 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.module.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Answers a handler's choices, and remembers them. */
+public final class Choices {
+  private final List<Integer> script;
+  private final SplittableRandom random;
+  private final List<Integer> made = new ArrayList<>();
+  private final List<Integer> bounds = new ArrayList<>();
+
+  private Choices(List<Integer> script, SplittableRandom random) {
+    this.script = script;
+    this.random = random;
+  }
+
+  /** Follows a script, and then always takes the first option. */
+  public static Choices following(List<Integer> script) {
+    return new Choices(script, null);
+  }
+
+  public static Choices random(SplittableRandom random) {
+    return new Choices(List.of(), random);
+  }
+
+  public int choose(int bound) {
+    if (bound < 1) {
+      throw new IllegalArgumentException("there is nothing to choose from");
+    } else if (bound == 1) {
+      return 0;
+    }
+    int at = made.size();
+    int choice =
+        at < script.size()
+            ? Math.min(script.get(at), bound - 1)
+            : random == null ? 0 : random.nextInt(bound);
+    made.add(choice);
+    bounds.add(bound);
+    return choice;
+  }
+
+  public List<Integer> made() {
+    return List.copyOf(made);
+  }
+
+  boolean sameAs(Choices other) {
+    return made.equals(other.made) && bounds.equals(other.bounds);
+  }
+
+  /** The next way to answer, as an odometer counts, or null after the last. */
+  public Choices next() {
+    for (int at = made.size() - 1; at >= 0; at--) {
+      if (made.get(at) + 1 < bounds.get(at)) {
+        return following(Lists.plus(made.subList(0, at), made.get(at) + 1));
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.View;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** What a search has reached and what it was kept from. Thread-safe. */
+public final class Coverage {
+  private final Check check;
+  private final Set<String> marks = ConcurrentHashMap.newKeySet();
+  private final Set<Object> cutBy = ConcurrentHashMap.newKeySet();
+  private final List<Condition> unreached;
+
+  public Coverage(Check check) {
+    this.check = check;
+    unreached = new CopyOnWriteArrayList<>(check.goals());
+  }
+
+  public void visit(View state) {
+    if (!unreached.isEmpty()) {
+      for (Condition goal : unreached) {
+        if (goal.holds(state)) {
+          unreached.remove(goal);
+        }
+      }
+    }
+  }
+
+  public void marked(List<String> names) {
+    for (String name : names) {
+      if (!marks.contains(name)) {
+        marks.add(name);
+      }
+    }
+  }
+
+  /** Notes that a bound kept a step from being taken. */
+  public void cutBy(Object bound) {
+    if (!cutBy.contains(bound)) {
+      cutBy.add(bound);
+    }
+  }
+
+  public List<String> cutBy() {
+    return cutBy.stream().map(Object::toString).sorted().toList();
+  }
+
+  public void forgetCuts() {
+    cutBy.clear();
+  }
+
+  /** The goals and marks that the check demands and the search has not reached. */
+  public List<String> missing() {
+    return Stream.concat(
+            unreached.stream().map(Condition::name),
+            check.marks().stream().filter(mark -> !marks.contains(mark)))
+        .toList();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Options;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The threads of one search, with a watchdog for handlers that never return. */
+public final class Crew implements AutoCloseable {
+  /**
+   * Time is counted in the watchdog's own ticks, so that a pause of the whole JVM is not a hang.
+   */
+  private static final long TICK_MILLIS = 50;
+
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
+  private final Options options;
+  private final ExecutorService pool;
+  private volatile boolean stopped;
+
+  public Crew(Options options) {
+    this.options = options;
+    pool =
+        Executors.newCachedThreadPool(
+            task -> {
+              var worker = new Worker(task);
+              workers.add(worker);
+              return worker;
+            });
+  }
+
+  /** Whether the others should give up, since one has thrown. */
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /**
+   * Runs a task on a worker while this thread watches.
+   *
+   * @throws Counterexample if a handler hangs
+   */
+  public <T> T supervise(Supplier<T> task) {
+    Future<T> future = pool.submit(task::get);
+    var ticks = new IdentityHashMap<Activation, Integer>();
+    while (true) {
+      try {
+        return future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        tick(ticks);
+      } catch (ExecutionException | InterruptedException e) {
+        throw unchecked(e);
+      }
+    }
+  }
+
+  private void tick(IdentityHashMap<Activation, Integer> ticks) {
+    var before = new IdentityHashMap<>(ticks);
+    ticks.clear();
+    for (Worker worker : workers) {
+      Activation running = worker.running.get();
+      if (running == null) {
+        continue;
+      }
+      int count = before.getOrDefault(running, 0) + 1;
+      ticks.put(running, count);
+      if (count * TICK_MILLIS > options.patience().toMillis()) {
+        stopped = true;
+        workers.remove(worker);
+        String where =
+            Stream.of(worker.getStackTrace())
+                .limit(4)
+                .map(frame -> "\n  at " + frame)
+                .collect(Collectors.joining());
+        throw new Counterexample(
+            running.hang("It is still running." + where), worker.whereabouts.apply(running.step()));
+      }
+    }
+  }
+
+  /** Runs copies of a task side by side, each with its number, and throws what the first threw. */
+  public void together(int copies, IntConsumer task) {
+    var failure = new AtomicReference<Throwable>();
+    IntConsumer guarded =
+        index -> {
+          try {
+            task.accept(index);
+          } catch (RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+            stopped = true;
+          }
+        };
+    List<? extends Future<?>> others =
+        IntStream.range(1, copies)
+            .mapToObj(index -> pool.submit(() -> guarded.accept(index)))
+            .toList();
+    guarded.accept(0);
+    try {
+      for (Future<?> other : others) {
+        other.get();
+      }
+    } catch (ExecutionException | InterruptedException e) {
+      throw unchecked(e);
+    }
+    if (failure.get() != null) {
+      throw unchecked(failure.get());
+    }
+  }
+
+  private static RuntimeException unchecked(Throwable thrown) {
+    return switch (thrown) {
+      case ExecutionException wrapper -> unchecked(wrapper.getCause());
+      case RuntimeException plain -> plain;
+      case Error error -> throw error;
+      default -> {
+        Thread.currentThread().interrupt();
+        yield new IllegalStateException("the search was interrupted", thrown);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    pool.shutdownNow();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Ref;
+
+/**
+ * A message on its way.
+ *
+ * @param localSender who sent it if the link is local, and otherwise null
+ */
+public record Envelope(Ref<?> to, Object message, Ref<?> localSender) {
+  public boolean isRemote() {
+    return localSender == null;
+  }
+
+  /** Whether both wait in the same local queue. */
+  public boolean sharesLinkWith(Envelope other) {
+    return !isRemote() && localSender.equals(other.localSender) && to.equals(other.to);
+  }
+
+  @Override
+  public String toString() {
+    return Values.render(message) + " to " + to + (isRemote() ? "" : " from " + localSender);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Ref;
+import java.util.Locale;
+
+/** What a step begins with. Each prints as it appears in a trace. */
+public sealed interface Input {
+  /** How sure a reminder or spontaneous step is to happen, and what it counts against. */
+  enum Urgency {
+    SOON(null),
+    TIMER(Bounds.Limit.TIMERS),
+    SUSPICION(Bounds.Limit.TIMERS),
+    WILL(null),
+    MAY(null),
+    MISHAP(Bounds.Limit.MISHAPS);
+
+    private final Bounds.Limit cost;
+
+    Urgency(Bounds.Limit cost) {
+      this.cost = cost;
+    }
+  }
+
+  /** When an input is taken once faults have stopped. */
+  enum Calm {
+    /** Work inside a node, which is faster than any timer. */
+    AT_ONCE,
+    ANY_TIME,
+    /** Only while there is no work inside any node. */
+    WHEN_IDLE,
+    NEVER
+  }
+
+  /** The machine whose own step this is, or null if it is the network's or a node's. */
+  default Ref<?> machine() {
+    return null;
+  }
+
+  default Calm calm() {
+    return switch (this) {
+      case Start _, Synced _ -> Calm.AT_ONCE;
+      case Deliver deliver -> deliver.envelope.isRemote() ? Calm.ANY_TIME : Calm.AT_ONCE;
+      case Remind remind when remind.urgency == Urgency.SOON -> Calm.AT_ONCE;
+      case Remind remind when remind.urgency == Urgency.TIMER -> Calm.WHEN_IDLE;
+      case Act act when act.urgency == Urgency.WILL -> Calm.WHEN_IDLE;
+      default -> Calm.NEVER;
+    };
+  }
+
+  /** The bound that this counts against, or null. A damaged disk counts against two. */
+  default Bounds.Limit cost() {
+    return switch (this) {
+      case Remind remind -> remind.urgency.cost;
+      case Act act -> act.urgency.cost;
+      case Duplicate _ -> Bounds.Limit.DUPLICATES;
+      case CrashNode _ -> Bounds.Limit.CRASHES;
+      default -> null;
+    };
+  }
+
+  record Start(Ref<?> machine) implements Input {
+    @Override
+    public String toString() {
+      return "start " + machine;
+    }
+  }
+
+  record Deliver(Envelope envelope) implements Input {
+    @Override
+    public String toString() {
+      return "deliver " + envelope;
+    }
+  }
+
+  /** A delivery that leaves the message in flight. */
+  record Duplicate(Envelope envelope) implements Input {
+    @Override
+    public String toString() {
+      return "deliver a copy of " + envelope;
+    }
+  }
+
+  record Lose(Envelope envelope) implements Input {
+    @Override
+    public String toString() {
+      return "lose " + envelope;
+    }
+  }
+
+  record Remind(Ref<?> machine, Object reminder, Urgency urgency) implements Input {
+    @Override
+    public String toString() {
+      return urgency.name().toLowerCase(Locale.ROOT)
+          + " "
+          + Values.render(reminder)
+          + " at "
+          + machine;
+    }
+  }
+
+  record Synced(Ref<?> machine) implements Input {
+    @Override
+    public String toString() {
+      return "finish a sync at " + machine;
+    }
+  }
+
+  record Act(Ref<?> machine, String name, Urgency urgency) implements Input {
+    @Override
+    public String toString() {
+      return machine + " chooses to " + name;
+    }
+  }
+
+  record BackUp(Ref<?> machine) implements Input {
+    @Override
+    public String toString() {
+      return "copy the disk of " + machine;
+    }
+  }
+
+  /**
+   * Its choices say how many unsynced writes each machine keeps, in the order of their addresses.
+   */
+  record CrashNode(int node, Crash crash) implements Input {
+    @Override
+    public String toString() {
+      return "crash node " + node + ", " + crash.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+}

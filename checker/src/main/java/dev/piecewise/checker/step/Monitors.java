@@ -1,0 +1,56 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Composition;
+import dev.piecewise.checker.value.CannotCopy;
+import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.machine.BrokenPromise;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The monitors of one run. */
+public final class Monitors {
+  private final List<Monitor> all = new ArrayList<>();
+
+  public Monitors(Wiring wiring) {
+    wiring.watches.forEach(watch -> all.add(watch.factory().get()));
+  }
+
+  public List<Monitor> all() {
+    return all;
+  }
+
+  public void observe(Wiring wiring, List<Sighting> sightings) {
+    for (Sighting sighting : sightings) {
+      for (int index = 0; index < all.size(); index++) {
+        if (sighting.isSeenBy(1 << index)) {
+          observe(wiring, index, sighting.event());
+        }
+      }
+    }
+  }
+
+  private void observe(Wiring wiring, int index, Event event) {
+    try {
+      all.get(index).observe(event);
+    } catch (RuntimeException | AssertionError e) {
+      Composition.Watch watch = wiring.watches.get(index);
+      String piece = wiring.composition.name(watch.scope());
+      Found found = Found.thrown(e, "the monitor \"" + watch.name() + "\"", piece);
+      throw e instanceof BrokenPromise
+          ? new Found(
+              Violation.Kind.MONITOR, found.violation.promise(), piece, found.violation.detail())
+          : found;
+    }
+  }
+
+  public Frozen freeze(Wiring wiring) {
+    try {
+      return Frozen.of(this);
+    } catch (CannotCopy e) {
+      throw Found.thrown(e, "a monitor", wiring.subjectName());
+    }
+  }
+}

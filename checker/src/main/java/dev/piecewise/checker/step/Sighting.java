@@ -1,0 +1,22 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Event;
+
+/**
+ * An event, and who can see it.
+ *
+ * @param seenBy a bit for each monitor by its index, and {@link #REFINEMENT}
+ * @param inbound whether it is done to the piece under test, rather than by it
+ */
+public record Sighting(Event event, int seenBy, boolean inbound) {
+  /** The bit of the refinement check. */
+  public static final int REFINEMENT = 1 << 30;
+
+  public static Sighting of(Input.CrashNode crash) {
+    return new Sighting(new Event.Crashed(crash.node(), crash.crash()), -1, true);
+  }
+
+  public boolean isSeenBy(int bit) {
+    return (seenBy & bit) != 0;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.View;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A {@link View} of either representation of a state. */
+public abstract class StateView implements View {
+  protected final Wiring wiring;
+
+  protected StateView(Wiring wiring) {
+    this.wiring = wiring;
+  }
+
+  protected abstract int localCount();
+
+  protected abstract Local localAt(int index);
+
+  /** Null if nothing was ever there. */
+  protected abstract Local localOf(Route home);
+
+  protected abstract Monitors monitors();
+
+  @Override
+  public <T> List<T> all(Class<T> type) {
+    var found = new ArrayList<T>();
+    for (int index = 0; index < localCount(); index++) {
+      if (type.isInstance(localAt(index).machine)) {
+        found.add(type.cast(localAt(index).machine));
+      }
+    }
+    for (Monitor monitor : monitors().all()) {
+      if (type.isInstance(monitor)) {
+        found.add(type.cast(monitor));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public <T> T at(Ref<?> address, Class<T> type) {
+    return type.cast(local(address).machine);
+  }
+
+  @Override
+  public Map<Bytes, Object> disk(Ref<?> address) {
+    return local(address).rows(false);
+  }
+
+  @Override
+  public Map<Bytes, Object> durableDisk(Ref<?> address) {
+    return local(address).rows(true);
+  }
+
+  private Local local(Ref<?> address) {
+    Route route = wiring.route(address);
+    Local local = route == null ? null : localOf(route.home);
+    return local == null ? new Local() : local;
+  }
+
+  public void requireInvariants() {
+    for (Condition invariant : wiring.check.invariants()) {
+      if (!invariant.holds(this)) {
+        throw new Found(Violation.Kind.INVARIANT, invariant.name(), wiring.subjectName(), "");
+      }
+    }
+  }
+
+  /** The first of these that is false here, or null. */
+  public Condition firstFalse(List<Condition> conditions) {
+    for (Condition condition : conditions) {
+      if (!condition.holds(this)) {
+        return condition;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,267 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.module.Composition;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.module.Scope;
+import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/**
+ * A closed composition made ready to run: who owns each address, and who sees what. Thread-safe.
+ */
+public final class Wiring {
+  public final Check check;
+  public final Composition composition;
+
+  /** Whether this runs only a model, to explain what the real piece does. */
+  public final boolean explaining;
+
+  /** The main addresses of the machines that exist at first. They have the first slots. */
+  public final List<Route> roots = new ArrayList<>();
+
+  public final List<Composition.Watch> watches;
+
+  /** Every crash that the faults allow. */
+  public final List<Input.CrashNode> crashes = new ArrayList<>();
+
+  private final Scope subject;
+  private final Map<Ref<?>, Route> routes = new ConcurrentHashMap<>();
+  private final List<Route> homes = new CopyOnWriteArrayList<>();
+  private final List<Map<Interface<?>, Integer>> seenBy = new ArrayList<>();
+
+  /** The check's own pieces. */
+  public static Wiring of(Check check) {
+    return new Wiring(check, check.subject(), false);
+  }
+
+  /** The check's model, in the place of the piece that should refine it. */
+  public static Wiring ofModel(Check check) {
+    Piece model = check.model().orElseThrow();
+    check.subject().composition().requireSameOutside(model.composition());
+    return new Wiring(check, model, true);
+  }
+
+  private Wiring(Check check, Piece piece, boolean explaining) {
+    this.check = check;
+    this.explaining = explaining;
+    composition = check.surrounding(piece).composition();
+    subject = piece.composition().scope();
+    watches = explaining ? List.of() : composition.watches();
+    if (watches.size() > Integer.numberOfTrailingZeros(Sighting.REFINEMENT)) {
+      throw new CompositionError(
+          "The check %s has more than 30 monitors. Merge some.", check.name());
+    }
+    List<Part> parts = composition.parts();
+    parts.forEach(_ -> seenBy.add(new ConcurrentHashMap<>()));
+    parts.subList(0, explaining ? subject.to() : parts.size()).stream()
+        .flatMap(Part::addresses)
+        .map(address -> route(address).home)
+        .distinct()
+        .forEach(roots::add);
+    parts.stream()
+        .flatMap(Part::addresses)
+        .map(Ref::node)
+        .distinct()
+        .sorted()
+        .filter(check.faults()::mayCrash)
+        .forEach(
+            node ->
+                check
+                    .faults()
+                    .kinds()
+                    .forEach(kind -> crashes.add(new Input.CrashNode(node, kind))));
+  }
+
+  public String nameOf(int part) {
+    return composition.parts().get(part).name();
+  }
+
+  public String subjectName() {
+    return composition.name(subject);
+  }
+
+  public boolean isSubject(int part) {
+    return subject.contains(part);
+  }
+
+  public Route home(int slot) {
+    return homes.get(slot);
+  }
+
+  /** Null if no piece owns the address. */
+  public Route route(Ref<?> address) {
+    Route route = routes.get(address);
+    return route != null ? route : resolve(address);
+  }
+
+  private synchronized Route resolve(Ref<?> address) {
+    int owner = ownerOf(address);
+    if (owner < 0 || routes.containsKey(address)) {
+      return routes.get(address);
+    }
+    Part part = composition.parts().get(owner);
+    Part.Binding binding = part.binding(address.face());
+    boolean shared = binding.shared().contains(address);
+    Ref<?> main =
+        shared
+            ? binding.shared().getFirst()
+            : binding.shared().isEmpty() ? address.as(binding.faces().getFirst()) : address;
+    Route home = main.equals(address) ? null : resolve(main);
+    Part.Root root =
+        shared
+            ? new Part.Root(main, Map.of())
+            : part.roots().stream()
+                .filter(each -> each.address().equals(main))
+                .findFirst()
+                .orElse(null);
+    var route =
+        new Route(
+            address,
+            owner,
+            binding,
+            home,
+            home == null ? homes.size() : home.slot,
+            seenBy(owner, address.face()),
+            root);
+    if (home == null) {
+      homes.add(route);
+    }
+    routes.put(address, route);
+    return route;
+  }
+
+  private int ownerOf(Ref<?> address) {
+    List<Part> parts = composition.parts();
+    int[] binders =
+        IntStream.range(0, parts.size())
+            .filter(part -> parts.get(part).binding(address.face()) != null)
+            .toArray();
+    return binders.length == 1
+        ? binders[0]
+        : IntStream.of(binders)
+            .filter(part -> parts.get(part).claims(address))
+            .findFirst()
+            .orElse(-1);
+  }
+
+  /** Where a part's send or creation really goes, if the side conditions allow it. */
+  Route routeFrom(int part, Ref<?> named, Object message) {
+    Map<Interface<?>, Interface<?>> links = composition.parts().get(part).links();
+    Ref<?> address =
+        links.isEmpty() ? named : named.as(links.getOrDefault(named.face(), named.face()));
+    Route route = route(address);
+    if (route == null) {
+      throw misuse(
+          part,
+          message,
+          address,
+          "which no piece owns",
+          "Add the piece that binds it, or its model.");
+    }
+    if (route.part() != part) {
+      for (Scope.Hiding hiding : composition.hidings()) {
+        if (hiding.face().equals(address.face())
+            && hiding.contains(part) != hiding.contains(route.part())) {
+          throw misuse(
+              part,
+              message,
+              address,
+              "across the border where it is hidden",
+              "Hide it only once both ends are composed.");
+        }
+      }
+    }
+    return route;
+  }
+
+  /**
+   * Throws if a message that is visible outside a piece holds a reference that is private to it.
+   */
+  void requireNoLeak(int part, Envelope envelope) {
+    Values.forEachRef(
+        envelope.message(),
+        carried -> {
+          for (Scope.Hiding secret : composition.hidings()) {
+            if (secret.contains(part)
+                && secret.face().equals(carried.face())
+                && !hidesToo(secret, part, envelope.to().face())) {
+              throw misuse(
+                  part,
+                  envelope.message(),
+                  envelope.to(),
+                  "with a reference to the hidden interface " + carried.face(),
+                  "Hand out a public interface instead, or do not hide this one.");
+            }
+          }
+        });
+  }
+
+  private boolean hidesToo(Scope.Hiding secret, int part, Interface<?> face) {
+    return composition.hidings().stream()
+        .anyMatch(
+            each ->
+                each.face().equals(face)
+                    && each.contains(part)
+                    && secret.from() <= each.from()
+                    && each.to() <= secret.to());
+  }
+
+  private Found misuse(int part, Object message, Ref<?> address, String problem, String advice) {
+    String act =
+        message == null ? " creates" : " sends " + message.getClass().getSimpleName() + " to";
+    return new Found(
+        Kind.COMPOSITION,
+        nameOf(part) + act + " interface " + address.face() + ", " + problem,
+        nameOf(part),
+        "The address is " + address + ". " + advice);
+  }
+
+  private int seenBy(int part, Interface<?> face) {
+    Integer known = seenBy.get(part).get(face);
+    if (known != null) {
+      return known;
+    }
+    int bits = check.model().isPresent() && subject.shows(part, face) ? Sighting.REFINEMENT : 0;
+    for (int index = 0; index < watches.size(); index++) {
+      bits |= watches.get(index).scope().shows(part, face) ? 1 << index : 0;
+    }
+    seenBy.get(part).put(face, bits);
+    return bits;
+  }
+
+  /** Null if nobody sees it. */
+  public Sighting sightingOf(Route target, Envelope delivered) {
+    return target.seenBy == 0
+        ? null
+        : new Sighting(
+            new Event.Delivered(delivered.to(), delivered.message()), target.seenBy, true);
+  }
+
+  /** Null if nobody sees it. */
+  public Sighting sightingOf(Emission emission) {
+    Route target = emission.target();
+    Envelope envelope = emission.envelope();
+    int bits =
+        seenBy(emission.part(), target.address().face()) | (envelope == null ? target.seenBy : 0);
+    if (bits == 0) {
+      return null;
+    }
+    Event event =
+        envelope == null
+            ? new Event.Created(target.address())
+            : new Event.Sent(envelope.to(), envelope.message(), envelope.localSender());
+    return new Sighting(event, bits, !isSubject(emission.part()));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.piecewise.checker.step;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** A thread that runs users' handlers, and shows its {@link Crew} which one. */
+public final class Worker extends Thread {
+  private static final long STACK_BYTES = 8 << 20;
+
+  final AtomicReference<Activation> running = new AtomicReference<>();
+
+  /** The steps that led to the running handler. Its own step is passed in, if it is a real one. */
+  volatile Function<Step, List<Step>> whereabouts = _ -> List.of();
+
+  Worker(Runnable task) {
+    super(null, task, "piecewise-search", STACK_BYTES);
+    // A handler that never returns cannot be stopped, and must not keep the JVM alive.
+    setDaemon(true);
+  }
+
+  static void enter(Activation activation) {
+    if (currentThread() instanceof Worker worker) {
+      worker.running.lazySet(activation);
+    }
+  }
+
+  /** Says how to get a trace if this thread hangs. */
+  public static void whereabouts(Function<Step, List<Step>> steps) {
+    if (currentThread() instanceof Worker worker) {
+      worker.whereabouts = steps;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.piecewise.checker.trace;
+
+import dev.piecewise.checker.step.Reaction;
+import dev.piecewise.checker.step.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/**
+ * A run as text. Steps are named by their events, not by positions or seeds, so a trace means the
+ * same in any JVM and outlives most changes to the code.
+ *
+ * @param suite the class that can find the check, or empty
+ * @param headline the violation that it ends in
+ */
+public record Trace(String check, String suite, String headline, List<Entry> entries) {
+  static final String INDENT = "      ";
+  static final String CHOICES = "choices ";
+  static final String CUT = "cut short, with effects done: ";
+
+  /** One step, and what its handler did. */
+  public record Entry(String input, List<Integer> choices, int cut, List<String> effects) {
+    /** The reaction is null if there was no handler, or it did not return. */
+    public static Entry of(Step step, Reaction reaction) {
+      var effects = new ArrayList<String>();
+      if (reaction != null) {
+        effects.addAll(reaction.notes);
+        reaction.emissions.stream()
+            .limit(step.cut() == Step.WHOLE ? Long.MAX_VALUE : step.cut())
+            .forEach(each -> effects.add(oneLine(each)));
+      }
+      return new Entry(
+          oneLine(step.input()),
+          step.choices(),
+          step.cut(),
+          effects.stream().map(Entry::oneLine).toList());
+    }
+
+    private static String oneLine(Object thing) {
+      return thing.toString().replaceAll("\\R", " ");
+    }
+
+    public String text(int number) {
+      var lines =
+          new StringJoiner("\n" + INDENT, "", "\n")
+              .add(String.format(Locale.ROOT, "%3d. %s", number, input));
+      if (!choices.isEmpty()) {
+        lines.add(CHOICES + choices.stream().map(String::valueOf).collect(Collectors.joining(" ")));
+      }
+      effects.forEach(lines::add);
+      if (cut != Step.WHOLE) {
+        lines.add(CUT + cut);
+      }
+      return lines.toString();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.piecewise.checker.trace;
+
+import dev.piecewise.checker.DamagedTrace;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Step;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+
+/**
+ * Writes and reads traces. A file ends with a checksum, so damage is never taken for divergence.
+ */
+public final class TraceFile {
+  private static final String FORMAT = "piecewise trace 1";
+  private static final String CHECKSUM = "checksum: ";
+  private static final Pattern STEP = Pattern.compile(" {0,2}\\d+\\. (.*)");
+
+  private TraceFile() {}
+
+  /** Writes a trace into a folder, under a name that depends only on what it says. */
+  public static Path write(Trace trace, Violation violation, Path folder) {
+    var text = new StringBuilder(FORMAT + "\n");
+    text.append("check: ").append(trace.check()).append('\n');
+    text.append("suite: ").append(trace.suite()).append('\n');
+    text.append("violation: ").append(trace.headline()).append('\n');
+    text.append("blames: ").append(violation.blames()).append('\n');
+    violation.detail().lines().forEach(line -> text.append("# ").append(line).append('\n'));
+    text.append("# To run it again: ./piecewise replay THIS-FILE\n\n");
+    for (int index = 0; index < trace.entries().size(); index++) {
+      text.append(trace.entries().get(index).text(index + 1));
+    }
+    String body = text.append('\n').toString();
+    String checksum = checksumOf(body);
+    try {
+      Path file =
+          Files.createDirectories(folder)
+              .resolve(trace.check().replaceAll("[^\\w.-]", "_") + "-" + checksum + ".trace");
+      return Files.writeString(file, body + CHECKSUM + checksum + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write a trace in " + folder, e);
+    }
+  }
+
+  /**
+   * Reads a trace.
+   *
+   * @throws DamagedTrace if the file is missing, cut short, changed or not a trace
+   */
+  public static Trace read(Path file) {
+    List<String> lines = bodyOf(file).lines().toList();
+    var entries = new ArrayList<Trace.Entry>();
+    for (int at = 0; at < lines.size(); at++) {
+      Matcher step = STEP.matcher(lines.get(at));
+      if (step.matches()) {
+        entries.add(
+            entry(
+                step.group(1),
+                lines.subList(at + 1, lines.size()).stream()
+                    .takeWhile(line -> line.startsWith(Trace.INDENT))
+                    .map(line -> line.substring(Trace.INDENT.length()))
+                    .toList()));
+      }
+    }
+    return new Trace(
+        field(file, lines, "check"),
+        field(file, lines, "suite"),
+        field(file, lines, "violation"),
+        entries);
+  }
+
+  private static String bodyOf(Path file) {
+    String text;
+    try {
+      text = Files.readString(file).replace("\r\n", "\n");
+    } catch (CharacterCodingException _) {
+      throw new DamagedTrace(file, "it is not text");
+    } catch (IOException _) {
+      throw new DamagedTrace(file, "it is missing or cannot be read");
+    }
+    int end = text.lastIndexOf("\n" + CHECKSUM) + 1;
+    if (!text.startsWith(FORMAT + "\n")) {
+      throw new DamagedTrace(file, "it does not begin with \"" + FORMAT + "\"");
+    } else if (end == 0) {
+      throw new DamagedTrace(file, "it is cut short");
+    } else if (!text.substring(end).strip().equals(CHECKSUM + checksumOf(text.substring(0, end)))) {
+      throw new DamagedTrace(
+          file, "it is damaged or was edited, since its checksum does not match");
+    }
+    return text.substring(0, end);
+  }
+
+  private static Trace.Entry entry(String input, List<String> details) {
+    List<Integer> choices = List.of();
+    int cut = Step.WHOLE;
+    var effects = new ArrayList<String>();
+    for (String line : details) {
+      if (line.startsWith(Trace.CHOICES)) {
+        choices =
+            Stream.of(line.substring(Trace.CHOICES.length()).split(" "))
+                .map(Integer::valueOf)
+                .toList();
+      } else if (line.startsWith(Trace.CUT)) {
+        cut = Integer.parseInt(line.substring(Trace.CUT.length()));
+      } else {
+        effects.add(line);
+      }
+    }
+    return new Trace.Entry(input, choices, cut, effects);
+  }
+
+  private static String field(Path file, List<String> lines, String name) {
+    return lines.stream()
+        .filter(line -> line.startsWith(name + ": "))
+        .map(line -> line.substring(name.length() + 2))
+        .findFirst()
+        .orElseThrow(() -> new DamagedTrace(file, "it names no " + name));
+  }
+
+  private static String checksumOf(String text) {
+    var crc = new CRC32();
+    crc.update(text.getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().toHexDigits((int) crc.getValue());
+  }
+}

@@ -1,0 +1,152 @@
+package dev.piecewise.checker.value;
+
+import dev.piecewise.checker.value.Shape.Kind;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Flattens an object graph into tokens. Plain values are tokens themselves, and so are shared. */
+final class Freezer {
+  final List<Object> tokens = new ArrayList<>(64);
+  final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>();
+  private Field lastField;
+
+  Freezer(Object root) {
+    add(root);
+  }
+
+  private void add(Object object) {
+    if (Values.isPlain(object)) {
+      tokens.add(object);
+      return;
+    }
+    Shape shape = Shape.of(object);
+    switch (shape.kind) {
+      case RECORD, LAMBDA -> addAll(shape.kind, shape, Values.parts(object, shape));
+      case OPTIONAL, FIXED_LIST -> addAll(shape.kind, null, Values.parts(object, shape));
+      case FIXED_SET -> addAll(shape.kind, null, sortedKeys((Set<?>) object));
+      case FIXED_MAP -> addMap(shape.kind, (Map<?, ?>) object, false);
+      case UNSUPPORTED -> addUnsupported(object);
+      default -> {
+        Integer index = seen.putIfAbsent(object, seen.size());
+        if (index == null) {
+          addMutable(object, shape);
+        } else {
+          tokens.add(new Frozen.Again(index));
+        }
+      }
+    }
+  }
+
+  private void addMutable(Object object, Shape shape) {
+    Kind kind = shape.kind;
+    switch (kind) {
+      case OBJECT -> {
+        tokens.add(new Frozen.Open(kind, shape, shape.fields.length));
+        for (int field = 0; field < shape.fields.length; field++) {
+          lastField = shape.fields[field];
+          add(shape.get(object, field));
+        }
+      }
+      case ARRAY -> {
+        int length = Array.getLength(object);
+        tokens.add(new Frozen.Open(kind, shape, length));
+        for (int at = 0; at < length; at++) {
+          add(Array.get(object, at));
+        }
+      }
+      case CLONEABLE -> {
+        Object copy = Thawer.copyOfBits(object);
+        tokens.add(new Frozen.Open(kind, null, 0));
+        tokens.add(new Frozen.Kept(copy, copy));
+      }
+      case HASH_SET -> addAll(kind, null, sortedKeys((Set<?>) object));
+      case HASH_MAP -> addMap(kind, (Map<?, ?>) object, false);
+      case LINKED_MAP, TREE_MAP, ENUM_MAP -> addMap(kind, (Map<?, ?>) object, true);
+      default -> {
+        var elements = (Collection<?>) object;
+        tokens.add(new Frozen.Open(kind, null, elements.size()));
+        addOrdering(object);
+        elements.forEach(this::add);
+      }
+    }
+  }
+
+  private void addAll(Kind kind, Shape shape, List<?> parts) {
+    tokens.add(new Frozen.Open(kind, shape, parts.size()));
+    parts.forEach(this::add);
+  }
+
+  private void addMap(Kind kind, Map<?, ?> map, boolean ordered) {
+    tokens.add(new Frozen.Open(kind, null, 2 * map.size()));
+    addOrdering(map);
+    if (ordered) {
+      map.forEach(
+          (key, value) -> {
+            add(key);
+            add(value);
+          });
+    } else {
+      for (Object key : sortedKeys(map.keySet())) {
+        add(key);
+        add(map.get(key));
+      }
+    }
+  }
+
+  private void addOrdering(Object container) {
+    switch (container) {
+      case TreeMap<?, ?> map -> add(map.comparator());
+      case TreeSet<?> set -> add(set.comparator());
+      case PriorityQueue<?> heap -> add(heap.comparator());
+      case EnumMap<?, ?> map -> {
+        EnumMap<?, ?> empty = map.clone();
+        empty.clear();
+        tokens.add(new Frozen.Kept(empty, null));
+      }
+      default -> {}
+    }
+  }
+
+  private List<Object> sortedKeys(Set<?> keys) {
+    for (Object key : keys) {
+      if (Values.mutablePart(key) != null) {
+        throw new CannotCopy(
+            where()
+                + " is a hash set or map keyed by a mutable "
+                + key.getClass().getSimpleName()
+                + ". Key it by a record or another immutable value.");
+      }
+    }
+    return Values.sorted(keys);
+  }
+
+  private void addUnsupported(Object object) {
+    if (!(object instanceof Comparator<?>) && object.getClass() != Object.class) {
+      throw new CannotCopy(
+          where()
+              + " holds a "
+              + object.getClass().getName()
+              + ", which cannot be copied. Use plain classes, records, arrays and the usual"
+              + " java.util collections.");
+    }
+    // The JDK's comparators are closed to reflection, and have no state that changes.
+    tokens.add(new Frozen.Kept(object, object.getClass()));
+  }
+
+  private String where() {
+    return lastField == null
+        ? "The value"
+        : "The field " + lastField.getDeclaringClass().getSimpleName() + "." + lastField.getName();
+  }
+}

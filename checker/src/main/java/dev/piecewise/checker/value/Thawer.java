@@ -1,0 +1,116 @@
+package dev.piecewise.checker.value;
+
+import dev.piecewise.checker.value.Shape.Kind;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Rebuilds an object graph from the tokens of a {@link Freezer}. */
+final class Thawer {
+  private final Object[] tokens;
+  private final boolean backwards;
+  private final List<Object> seen = new ArrayList<>();
+  private int position;
+
+  Thawer(Object[] tokens, boolean backwards) {
+    this.tokens = tokens;
+    this.backwards = backwards;
+  }
+
+  static Object copyOfBits(Object bits) {
+    return bits instanceof BitSet set ? set.clone() : ((EnumSet<?>) bits).clone();
+  }
+
+  Object next() {
+    Object token = tokens[position++];
+    if (token instanceof Frozen.Open open) {
+      return build(open);
+    } else if (token instanceof Frozen.Again again) {
+      return seen.get(again.index());
+    }
+    return token instanceof Frozen.Kept kept ? kept.object : token;
+  }
+
+  @SuppressWarnings("unchecked")
+  private Object build(Frozen.Open open) {
+    Kind kind = open.kind();
+    switch (kind) {
+      case RECORD, LAMBDA, OPTIONAL, FIXED_LIST, FIXED_SET, FIXED_MAP -> {
+        return Values.assemble(kind, open.shape(), next(open.parts()), backwards);
+      }
+      default -> {}
+    }
+    // An object is numbered before its parts are built, since they may point back to it.
+    int index = seen.size();
+    seen.add(null);
+    Object object = empty(open);
+    seen.set(index, object);
+    switch (kind) {
+      case OBJECT -> {
+        for (int field = 0; field < open.parts(); field++) {
+          open.shape().set(object, field, next());
+        }
+      }
+      case ARRAY -> {
+        for (int at = 0; at < open.parts(); at++) {
+          Array.set(object, at, next());
+        }
+      }
+      case CLONEABLE -> {}
+      case HASH_MAP, LINKED_MAP, TREE_MAP, ENUM_MAP ->
+          Values.fill(
+              (Map<Object, Object>) object, next(open.parts()), backwards && kind == Kind.HASH_MAP);
+      default -> {
+        List<Object> elements = next(open.parts());
+        ((Collection<Object>) object)
+            .addAll(backwards && kind == Kind.HASH_SET ? elements.reversed() : elements);
+      }
+    }
+    return object;
+  }
+
+  @SuppressWarnings({
+    "unchecked",
+    "JdkObsolete"
+  }) // A LinkedList is rebuilt only where there was one.
+  private Object empty(Frozen.Open open) {
+    return switch (open.kind()) {
+      case OBJECT -> open.shape().allocate();
+      case ARRAY -> Array.newInstance(open.shape().type.getComponentType(), open.parts());
+      case CLONEABLE -> copyOfBits(next());
+      case LIST -> new ArrayList<>();
+      case DEQUE -> new ArrayDeque<>();
+      case LINKED_LIST -> new LinkedList<>();
+      case HEAP -> new PriorityQueue<>((Comparator<Object>) next());
+      case HASH_SET -> new Unordered.MutableSet();
+      case LINKED_SET -> new LinkedHashSet<>();
+      case TREE_SET -> new TreeSet<>((Comparator<Object>) next());
+      case HASH_MAP -> new Unordered.MutableMap();
+      case LINKED_MAP -> new LinkedHashMap<>();
+      case TREE_MAP -> new TreeMap<>((Comparator<Object>) next());
+      case ENUM_MAP -> ((EnumMap<?, ?>) next()).clone();
+      default -> throw new IllegalArgumentException(open.kind() + " is not mutable");
+    };
+  }
+
+  private List<Object> next(int count) {
+    var parts = new ArrayList<>(count);
+    for (int done = 0; done < count; done++) {
+      parts.add(next());
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.piecewise.checker.value;
+
+import dev.piecewise.machine.Ref;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What can be done with any deeply immutable value: test, order, print and rewrite it. */
+public final class Values {
+  private Values() {}
+
+  /** The class of some part that is not immutable, or null if this is a value. */
+  public static Class<?> mutablePart(Object value) {
+    return obstacle(value, true);
+  }
+
+  /** Whether this is a value with nothing inside whose order is left open. */
+  static boolean isPlain(Object value) {
+    return obstacle(value, false) == null;
+  }
+
+  private static Class<?> obstacle(Object value, boolean allowUnordered) {
+    if (value == null) {
+      return null;
+    }
+    Shape shape = Shape.of(value);
+    if (shape.flat) {
+      return null;
+    }
+    boolean immutable =
+        switch (shape.kind) {
+          case RECORD, OPTIONAL, FIXED_LIST -> true;
+          case FIXED_SET, FIXED_MAP -> allowUnordered;
+          default -> false;
+        };
+    if (!immutable) {
+      return shape.type;
+    }
+    for (Object part : parts(value, shape)) {
+      Class<?> found = obstacle(part, allowUnordered);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  /** The parts of an immutable object, in a fixed order. A map's keys and values alternate. */
+  static List<?> parts(Object value, Shape shape) {
+    return switch (shape.kind) {
+      case RECORD, LAMBDA -> {
+        var fields = new Object[shape.fields.length];
+        Arrays.setAll(fields, index -> shape.get(value, index));
+        yield Arrays.asList(fields);
+      }
+      case OPTIONAL -> ((Optional<?>) value).stream().toList();
+      case FIXED_LIST -> (List<?>) value;
+      case FIXED_SET -> sorted((Set<?>) value);
+      case FIXED_MAP -> {
+        var map = (Map<?, ?>) value;
+        var parts = new ArrayList<>();
+        for (Object key : sorted(map.keySet())) {
+          parts.add(key);
+          parts.add(map.get(key));
+        }
+        yield parts;
+      }
+      default -> List.of();
+    };
+  }
+
+  /** The reverse of {@link #parts}. Sets and maps iterate backwards if asked to. */
+  static Object assemble(Shape.Kind kind, Shape shape, List<Object> parts, boolean backwards) {
+    return switch (kind) {
+      case RECORD, LAMBDA -> shape.construct(parts.toArray());
+      case OPTIONAL -> parts.stream().findFirst();
+      case FIXED_LIST -> parts.stream().toList();
+      case FIXED_SET -> new Unordered.FixedSet(backwards ? parts.reversed() : parts);
+      case FIXED_MAP -> {
+        var map = new LinkedHashMap<>();
+        fill(map, parts, backwards);
+        yield new Unordered.FixedMap(map);
+      }
+      default -> throw new IllegalArgumentException(kind + " is not assembled from parts");
+    };
+  }
+
+  static void fill(Map<Object, Object> map, List<Object> parts, boolean backwards) {
+    for (int done = 0; done < parts.size(); done += 2) {
+      int at = backwards ? parts.size() - 2 - done : done;
+      map.put(parts.get(at), parts.get(at + 1));
+    }
+  }
+
+  static List<Object> sorted(Collection<?> values) {
+    var list = new ArrayList<Object>(values);
+    list.sort(Values::compare);
+    return list;
+  }
+
+  /** A total order on values that is the same in every JVM. */
+  @SuppressWarnings("unchecked")
+  public static int compare(Object left, Object right) {
+    if (left == null || right == null) {
+      return Boolean.compare(left != null, right != null);
+    }
+    Shape shape = Shape.of(left);
+    Shape other = Shape.of(right);
+    if (shape.kind != other.kind) {
+      return shape.kind.compareTo(other.kind);
+    }
+    if (shape != other && (shape.kind == Shape.Kind.ATOM || shape.kind == Shape.Kind.RECORD)) {
+      return shape.type.getName().compareTo(other.type.getName());
+    }
+    if (shape.kind == Shape.Kind.ATOM) {
+      return left instanceof Comparable<?> comparable
+          ? ((Comparable<Object>) comparable).compareTo(right)
+          : left.toString().compareTo(right.toString());
+    }
+    return Arrays.compare(
+        parts(left, shape).toArray(), parts(right, other).toArray(), Values::compare);
+  }
+
+  /** One line that is the same in every JVM, whatever the value's own {@code toString} does. */
+  public static String render(Object value) {
+    if (value == null) {
+      return "null";
+    } else if (value instanceof String text) {
+      return '"'
+          + text.replace("\\", "\\\\")
+              .replace("\"", "\\\"")
+              .replace("\n", "\\n")
+              .replace("\r", "\\r")
+          + '"';
+    } else if (value instanceof Enum<?> constant) {
+      return constant.name();
+    }
+    Shape shape = Shape.of(value);
+    List<String> parts = parts(value, shape).stream().map(Values::render).toList();
+    return switch (shape.kind) {
+      case ATOM -> value.toString();
+      case RECORD ->
+          shape.type.getSimpleName()
+              + (parts.isEmpty()
+                  ? ""
+                  : join(
+                      parts.size(),
+                      at -> shape.fields[at].getName() + "=" + parts.get(at),
+                      "(",
+                      ")"));
+      case OPTIONAL -> parts.isEmpty() ? "none" : parts.getFirst();
+      case FIXED_LIST -> join(parts.size(), parts::get, "[", "]");
+      case FIXED_SET -> join(parts.size(), parts::get, "{", "}");
+      case FIXED_MAP ->
+          join(parts.size() / 2, at -> parts.get(2 * at) + ": " + parts.get(2 * at + 1), "{", "}");
+      default -> "<" + shape.type.getSimpleName() + ">";
+    };
+  }
+
+  private static String join(int count, IntFunction<String> part, String open, String close) {
+    return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining(", ", open, close));
+  }
+
+  /** Visits each reference inside a value. */
+  public static void forEachRef(Object value, Consumer<Ref<?>> visitor) {
+    if (value instanceof Ref<?> ref) {
+      visitor.accept(ref);
+    } else if (value != null) {
+      parts(value, Shape.of(value)).forEach(part -> forEachRef(part, visitor));
+    }
+  }
+
+  /** The same value with each reference replaced. */
+  public static Object replaceRefs(Object value, UnaryOperator<Ref<?>> replacement) {
+    if (value instanceof Ref<?> ref) {
+      return replacement.apply(ref);
+    } else if (value == null || Shape.of(value).kind == Shape.Kind.ATOM) {
+      return value;
+    }
+    Shape shape = Shape.of(value);
+    var parts = new ArrayList<>();
+    parts(value, shape).forEach(part -> parts.add(replaceRefs(part, replacement)));
+    return assemble(shape.kind, shape, parts, false);
+  }
+}

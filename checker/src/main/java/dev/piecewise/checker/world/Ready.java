@@ -1,0 +1,41 @@
+package dev.piecewise.checker.world;
+
+import dev.piecewise.checker.step.Envelope;
+import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.Route;
+
+/** A step that is no fault of the network or of a node, with what a scheduler weighs it by. */
+public final class Ready {
+  public final Input input;
+  public final Route target;
+
+  /** The node that a message came from, or else the machine's own. */
+  public final int fromNode;
+
+  /** The part that sent a message. */
+  final int sender;
+
+  /** Whether an earlier message waits on the same local link. */
+  boolean queuedBehind;
+
+  /** For the scheduler's own use: a weight, and the draw of weights that it belongs to. */
+  public double weight;
+
+  public Object weighedBy;
+
+  Ready(Input input, Route target, int fromNode, int sender) {
+    this.input = input;
+    this.target = target;
+    this.fromNode = fromNode;
+    this.sender = sender;
+  }
+
+  /** Null unless this is a delivery. */
+  public Envelope envelope() {
+    return input instanceof Input.Deliver deliver ? deliver.envelope() : null;
+  }
+
+  public boolean isRemoteMessage() {
+    return input instanceof Input.Deliver deliver && deliver.envelope().isRemote();
+  }
+}

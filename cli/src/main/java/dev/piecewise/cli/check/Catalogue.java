@@ -1,0 +1,56 @@
+package dev.piecewise.cli.check;
+
+import dev.piecewise.cli.Exit;
+
+/** Every check and plan on the class path, and which of them some names ask for. */
+final class Catalogue {
+  /** A check, with the suite that can find it again. */
+  record Entry(Check check, Class<? extends Suite> suite) {}
+
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final List<Plan> plans = new ArrayList<>();
+
+  Catalogue(List<Suite> suites) {
+    for (Suite suite : suites) {
+      suite.checks().forEach(check -> entries.putIfAbsent(check.name(), new Entry(check, suite.getClass())));
+      plans.addAll(suite.plans());
+    }
+  }
+
+  List<Entry> all() {
+    return List.copyOf(entries.values());
+  }
+
+  Optional<Entry> find(String name) {
+    return Optional.ofNullable(entries.get(name));
+  }
+
+  /** A name is that of a check or a plan, or the beginning of checks' names up to a dot. */
+  List<Entry> select(List<String> names, Check.Occasion occasion) {
+    if (names.isEmpty()) {
+      return all().stream().filter(entry -> entry.check.occasion() == occasion).toList();
+    }
+    return names.stream().flatMap(name -> select(name, occasion).stream()).distinct().toList();
+  }
+
+  private List<Entry> select(String name, Check.Occasion occasion) {
+    if (entries.containsKey(name)) {
+      return List.of(entries.get(name));
+    }
+    List<Entry> planned = plans.stream().filter(plan -> plan.name().equals(name) && occasion != Check.Occasion.CONTROL)
+        .flatMap(plan -> plan.checks().stream()).map(this::entryOf).toList();
+    List<Entry> under = all().stream().filter(entry -> entry.check.name().startsWith(name + ".")).toList();
+    List<Entry> usual = under.stream().filter(entry -> entry.check.occasion() == occasion).toList();
+    return Stream.of(planned, usual, under).filter(found -> !found.isEmpty()).findFirst()
+        .orElseThrow(() -> new Exit(Exit.BAD_INPUT, "there is no check called " + name + ". See check --list."));
+  }
+
+  private Entry entryOf(Check check) {
+    return find(check.name()).orElseThrow(() -> new CompositionError("The check %s is in a plan, but no suite lists it.", check.name()));
+  }
+
+  /** The plans whose checks are all among these. */
+  List<Plan> plansWithin(List<Entry> selected) {
+    return plans.stream().filter(plan -> plan.checks().stream().map(this::entryOf).allMatch(selected::contains)).toList();
+  }
+}
