@@ -2,6 +2,8 @@ package dev.piecewise.cli;
 
 import dev.piecewise.cli.bench.BenchCommand;
 import dev.piecewise.cli.bench.DemoCommand;
+import dev.piecewise.cli.check.CheckCommand;
+import dev.piecewise.cli.check.ReplayCommand;
 import dev.piecewise.cli.cluster.DownCommand;
 import dev.piecewise.cli.cluster.LocateCommand;
 import dev.piecewise.cli.cluster.NodeCommand;
@@ -25,6 +27,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       TestCommand.class,
+      CheckCommand.class,
+      ReplayCommand.class,
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,

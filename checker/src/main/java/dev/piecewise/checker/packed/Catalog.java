@@ -63,7 +63,7 @@ public final class Catalog {
 
   /** The bit in {@link State#gone} for the node of one of the wiring's crashes. */
   long goneBit(int crashIndex) {
-    return 1L << crashIndex / wiring.check.faults().crashes().size();
+    return 1L << (crashIndex / wiring.check.faults().crashes().size());
   }
 
   LocalState localState(int slot, int number) {

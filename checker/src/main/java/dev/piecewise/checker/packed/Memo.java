@@ -50,6 +50,6 @@ final class Memo<V> {
   }
 
   private static int indexOf(int key, Entry[] table) {
-    return (key * 0x9E3779B1 >>> 12) & (table.length - 1);
+    return ((key * 0x9E3779B1) >>> 12) & (table.length - 1);
   }
 }

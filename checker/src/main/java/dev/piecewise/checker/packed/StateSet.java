@@ -153,18 +153,22 @@ public final class StateSet {
   }
 
   static long hash(byte[] bytes, int from, int to) {
-    long hash = to - from;
+    long hash = (long) to - from;
     for (int at = from; at < to; at += Long.BYTES) {
       long word = (long) WORDS.get(bytes, at);
       hash =
-          mix(hash ^ (to - at >= Long.BYTES ? word : word << Byte.SIZE * (Long.BYTES - (to - at))));
+          mix(
+              hash
+                  ^ (to - at >= Long.BYTES
+                      ? word
+                      : word << (Byte.SIZE * (Long.BYTES - (to - at)))));
     }
     return mix(hash);
   }
 
   private static long mix(long value) {
     long odd = 0x9E3779B97F4A7C15L;
-    return value * odd ^ Math.unsignedMultiplyHigh(value, odd);
+    return (value * odd) ^ Math.unsignedMultiplyHigh(value, odd);
   }
 
   /** Uses the hash's top bits, and the tag its bottom bits. */
@@ -177,19 +181,19 @@ public final class StateSet {
   }
 
   static long entry(long hash, Block block, int offset) {
-    return hash << POSITION_BITS | (long) block.number << OFFSET_BITS | offset;
+    return (hash << POSITION_BITS) | ((long) block.number << OFFSET_BITS) | offset;
   }
 
   static boolean hasTag(long entry, long hash) {
-    return (entry ^ hash << POSITION_BITS) >>> POSITION_BITS == 0;
+    return (entry ^ (hash << POSITION_BITS)) >>> POSITION_BITS == 0;
   }
 
   byte[] bytesOf(long entry) {
-    return bytesByBlock[(int) ((entry & (1L << POSITION_BITS) - 1) >>> OFFSET_BITS)];
+    return bytesByBlock[(int) ((entry & ((1L << POSITION_BITS) - 1)) >>> OFFSET_BITS)];
   }
 
   static int offsetOf(long entry) {
-    return (int) entry & BLOCK_BYTES - 1;
+    return (int) entry & (BLOCK_BYTES - 1);
   }
 
   boolean matches(long entry, long hash, byte[] bytes, int from, int to) {

@@ -26,7 +26,7 @@ final class Features {
 
   static long mix(long hash, long value) {
     long mixed = (hash ^ value) * 0x9E3779B97F4A7C15L;
-    return (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L + 1;
+    return (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L + 1;
   }
 
   /** A number from 0 up to 1 that depends only on the arguments. */

@@ -34,7 +34,7 @@ final class RareStates {
 
   private final Map<Long, Kind> byHash = new HashMap<>();
   private final List<Kind> kinds = new ArrayList<>();
-  private final Map<Route, Long> lastDeed = new IdentityHashMap<>();
+  private final IdentityHashMap<Route, Long> lastDeed = new IdentityHashMap<>();
   private final Set<String> marks = new HashSet<>();
 
   /** A way to a rare state, and how many of its steps belong to an earlier stage. */

@@ -6,7 +6,6 @@ import dev.piecewise.checker.View;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** What a search has reached and what it was kept from. Thread-safe. */
@@ -14,21 +13,23 @@ public final class Coverage {
   private final Check check;
   private final Set<String> marks = ConcurrentHashMap.newKeySet();
   private final Set<Object> cutBy = ConcurrentHashMap.newKeySet();
-  private final List<Condition> unreached;
+  private volatile List<Condition> unreached;
 
   public Coverage(Check check) {
     this.check = check;
-    unreached = new CopyOnWriteArrayList<>(check.goals());
+    unreached = check.goals();
   }
 
   public void visit(View state) {
-    if (!unreached.isEmpty()) {
-      for (Condition goal : unreached) {
-        if (goal.holds(state)) {
-          unreached.remove(goal);
-        }
+    for (Condition goal : unreached) {
+      if (goal.holds(state)) {
+        reached(goal);
       }
     }
+  }
+
+  private synchronized void reached(Condition goal) {
+    unreached = unreached.stream().filter(other -> !other.equals(goal)).toList();
   }
 
   public void marked(List<String> names) {

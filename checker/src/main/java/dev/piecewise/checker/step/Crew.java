@@ -76,7 +76,6 @@ public final class Crew implements AutoCloseable {
       ticks.put(running, count);
       if (count * TICK_MILLIS > options.patience().toMillis()) {
         stopped = true;
-        workers.remove(worker);
         String where =
             Stream.of(worker.getStackTrace())
                 .limit(4)

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A machine's disk as the checker sees it: what is durable, and the writes that are not yet. */
@@ -106,7 +107,7 @@ final class Storage {
     prefix.clear();
   }
 
-  private static void apply(List<Disk.Change> changes, TreeMap<Bytes, Object> rows) {
+  private static void apply(List<Disk.Change> changes, SortedMap<Bytes, Object> rows) {
     for (Disk.Change change : changes) {
       switch (change) {
         case Disk.Put put -> rows.put(put.key(), put.value());
@@ -116,7 +117,7 @@ final class Storage {
     }
   }
 
-  private static Map<Bytes, Object> range(TreeMap<Bytes, Object> rows, Bytes from, Bytes to) {
+  private static Map<Bytes, Object> range(SortedMap<Bytes, Object> rows, Bytes from, Bytes to) {
     return from.compareTo(to) < 0 ? rows.subMap(from, to) : new TreeMap<>();
   }
 }

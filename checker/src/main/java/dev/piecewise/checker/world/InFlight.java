@@ -35,7 +35,8 @@ final class InFlight {
     all.add(message);
   }
 
-  /** The oldest equal message, or null. */
+  /** An equal message, or null. */
+  @SuppressWarnings("ReferenceEquality") // Schedulers pass the very object, and equality is slow.
   Ready find(Envelope envelope) {
     for (Ready message : all) {
       if (message.envelope() == envelope) {

@@ -28,7 +28,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -54,7 +53,7 @@ public final class World extends StateView {
 
   private final boolean audited;
   private final List<Resident> residents = new ArrayList<>();
-  private final Map<Route, Resident> byHome = new IdentityHashMap<>();
+  private final IdentityHashMap<Route, Resident> byHome = new IdentityHashMap<>();
   private final InFlight inFlight;
   private final Set<Integer> gone = new HashSet<>();
   private final int[] spent = new int[Limit.values().length];

@@ -1,6 +1,16 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Suite;
 import dev.piecewise.cli.Exit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Every check and plan on the class path, and which of them some names ask for. */
 final class Catalogue {
@@ -12,7 +22,9 @@ final class Catalogue {
 
   Catalogue(List<Suite> suites) {
     for (Suite suite : suites) {
-      suite.checks().forEach(check -> entries.putIfAbsent(check.name(), new Entry(check, suite.getClass())));
+      suite
+          .checks()
+          .forEach(check -> entries.putIfAbsent(check.name(), new Entry(check, suite.getClass())));
       plans.addAll(suite.plans());
     }
   }
@@ -37,20 +49,36 @@ final class Catalogue {
     if (entries.containsKey(name)) {
       return List.of(entries.get(name));
     }
-    List<Entry> planned = plans.stream().filter(plan -> plan.name().equals(name) && occasion != Check.Occasion.CONTROL)
-        .flatMap(plan -> plan.checks().stream()).map(this::entryOf).toList();
-    List<Entry> under = all().stream().filter(entry -> entry.check.name().startsWith(name + ".")).toList();
+    List<Entry> planned =
+        plans.stream()
+            .filter(plan -> plan.name().equals(name) && occasion != Check.Occasion.CONTROL)
+            .flatMap(plan -> plan.checks().stream())
+            .map(this::entryOf)
+            .toList();
+    List<Entry> under =
+        all().stream().filter(entry -> entry.check.name().startsWith(name + ".")).toList();
     List<Entry> usual = under.stream().filter(entry -> entry.check.occasion() == occasion).toList();
-    return Stream.of(planned, usual, under).filter(found -> !found.isEmpty()).findFirst()
-        .orElseThrow(() -> new Exit(Exit.BAD_INPUT, "there is no check called " + name + ". See check --list."));
+    return Stream.of(planned, usual, under)
+        .filter(found -> !found.isEmpty())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Exit(
+                    Exit.BAD_INPUT, "there is no check called " + name + ". See check --list."));
   }
 
   private Entry entryOf(Check check) {
-    return find(check.name()).orElseThrow(() -> new CompositionError("The check %s is in a plan, but no suite lists it.", check.name()));
+    return find(check.name())
+        .orElseThrow(
+            () ->
+                new CompositionError(
+                    "The check %s is in a plan, but no suite lists it.", check.name()));
   }
 
   /** The plans whose checks are all among these. */
   List<Plan> plansWithin(List<Entry> selected) {
-    return plans.stream().filter(plan -> plan.checks().stream().map(this::entryOf).allMatch(selected::contains)).toList();
+    return plans.stream()
+        .filter(plan -> plan.checks().stream().map(this::entryOf).allMatch(selected::contains))
+        .toList();
   }
 }

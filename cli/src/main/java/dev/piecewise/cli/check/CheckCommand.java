@@ -3,8 +3,22 @@ package dev.piecewise.cli.check;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.piecewise.cli.Durations;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.cli.Exit;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -12,14 +26,21 @@ import picocli.CommandLine.Parameters;
 /** Runs the proof plan, or some checks. */
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
 public final class CheckCommand implements Callable<Integer> {
-  /** Exhaustive searches go first, and may take this much of the time if deep ones are to follow. */
+  /**
+   * Exhaustive searches go first, and may take this much of the time if deep ones are to follow.
+   */
   private static final double EXHAUSTIVE_SHARE = 0.85;
 
-  @Parameters(paramLabel = "NAME", description = "A check, a plan, or the first part of checks' names.")
+  @Parameters(
+      paramLabel = "NAME",
+      description = "A check, a plan, or the first part of checks' names.")
   private List<String> names = List.of();
 
-  @Option(names = "--time", converter = Durations.class,
-      description = "The time for all checks together, such as 60s. Deep searches use it up. Without it each check runs as declared.")
+  @Option(
+      names = "--time",
+      description =
+          "The time for all checks together, such as 60s. Deep searches use it up. Without it each"
+              + " check runs as declared.")
   private Duration time;
 
   @Option(names = "--threads", description = "Default: one for each core.")
@@ -29,7 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
   private long seed = 1;
 
   @Option(names = "--all", description = "Ignore remembered verdicts. None are remembered yet.")
-  private boolean all;
+  boolean all;
 
   @Option(names = "--whole", description = "The control: real components together, without models.")
   private boolean whole;
@@ -37,7 +58,9 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--list", description = "List the checks instead of running them.")
   private boolean list;
 
-  @Option(names = "--json", description = "Print one JSON document; progress goes to standard error.")
+  @Option(
+      names = "--json",
+      description = "Print one JSON document; progress goes to standard error.")
   private boolean json;
 
   @Option(names = "--traces", description = "Where traces go. Default: ${DEFAULT-VALUE}.")
@@ -52,8 +75,10 @@ public final class CheckCommand implements Callable<Integer> {
     }
     try {
       var catalogue = new Catalogue(Suite.all());
-      List<Catalogue.Entry> selected = list && names.isEmpty() && !whole ? catalogue.all()
-          : catalogue.select(names, whole ? Check.Occasion.CONTROL : Check.Occasion.ALWAYS);
+      List<Catalogue.Entry> selected =
+          list && names.isEmpty() && !whole
+              ? catalogue.all()
+              : catalogue.select(names, whole ? Check.Occasion.CONTROL : Check.Occasion.ALWAYS);
       if (selected.isEmpty()) {
         throw new Exit(Exit.BAD_INPUT, "there is no such check to run. See check --list.");
       }
@@ -71,9 +96,14 @@ public final class CheckCommand implements Callable<Integer> {
     ArrayNode checks = document.putArray("checks");
     for (Catalogue.Entry entry : selected) {
       Check check = entry.check();
-      checks.addObject().put("name", check.name()).put("kind", word(check.kind())).put("runs", word(check.occasion()));
+      checks
+          .addObject()
+          .put("name", check.name())
+          .put("kind", word(check.kind()))
+          .put("runs", word(check.occasion()));
       if (!json) {
-        System.out.printf("%-52s %-11s %s%n", check.name(), word(check.kind()), word(check.occasion()));
+        System.out.printf(
+            "%-52s %-11s %s%n", check.name(), word(check.kind()), word(check.occasion()));
       }
     }
     return Exit.HELD;
@@ -82,8 +112,12 @@ public final class CheckCommand implements Callable<Integer> {
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
     List<Result> results = runAll(selected);
-    int code = results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED) ? Exit.FAILED
-        : results.stream().allMatch(result -> result.verdict().passed()) ? Exit.HELD : Exit.INCONCLUSIVE;
+    int code =
+        results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
+            ? Exit.FAILED
+            : results.stream().allMatch(result -> result.verdict().passed())
+                ? Exit.HELD
+                : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
     document.put("verdict", verdict);
     ArrayNode checks = document.putArray("checks");
@@ -92,22 +126,39 @@ public final class CheckCommand implements Callable<Integer> {
       arguments.forEach(document.putArray("plans")::add);
       arguments.forEach(argument -> say("\n" + argument));
     }
-    say("\n" + verdict + ": " + results.stream().filter(result -> result.verdict().passed()).count() + " of " + results.size() + " checks held");
+    say(
+        "\n"
+            + verdict
+            + ": "
+            + results.stream().filter(result -> result.verdict().passed()).count()
+            + " of "
+            + results.size()
+            + " checks held");
     return code;
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
-    List<Catalogue.Entry> ordered = selected.stream().sorted(Comparator.comparing(entry -> entry.check().search().samples())).toList();
+    List<Catalogue.Entry> ordered =
+        selected.stream()
+            .sorted(Comparator.comparing(entry -> entry.check().search().samples()))
+            .toList();
     long deep = ordered.stream().filter(entry -> entry.check().search().samples()).count();
     long start = System.nanoTime();
     var results = new ArrayList<Result>();
     for (Catalogue.Entry entry : ordered) {
-      Options options = Options.standard().threads(threads).seed(seed).traces(traces).suite(entry.suite())
-          .progress(line -> System.err.println("  " + line));
+      Options options =
+          Options.standard()
+              .threads(threads)
+              .seed(seed)
+              .traces(traces)
+              .suite(entry.suite())
+              .progress(line -> System.err.println("  " + line));
       if (time != null) {
         long used = System.nanoTime() - start;
-        long nanos = entry.check().search().samples() ? (time.toNanos() - used) / (ordered.size() - results.size())
-            : (long) (time.toNanos() * (deep == 0 ? 1 : EXHAUSTIVE_SHARE)) - used;
+        long nanos =
+            entry.check().search().samples()
+                ? (time.toNanos() - used) / (ordered.size() - results.size())
+                : (long) (time.toNanos() * (deep == 0 ? 1 : EXHAUSTIVE_SHARE)) - used;
         options = options.time(Duration.ofNanos(Math.max(0, nanos)));
       }
       results.add(entry.check().run(options));

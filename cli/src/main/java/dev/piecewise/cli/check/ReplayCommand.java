@@ -1,14 +1,25 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.DamagedTrace;
+import dev.piecewise.checker.Replay;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.cli.Exit;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** Runs a trace again. */
-@Command(name = "replay",
+@Command(
+    name = "replay",
     description = {
       "Re-runs a trace step for step, and exits with 1 if the violation recurs.",
-      "If the code has changed, says at which step the run diverges. For a check from your own project, put its classes in PIECEWISE_CLASSPATH."
+      "If the code has changed, says at which step the run diverges. For a check from your own"
+          + " project, put its classes in PIECEWISE_CLASSPATH."
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TRACE")
@@ -19,7 +30,8 @@ public final class ReplayCommand implements Callable<Integer> {
     try {
       Replay replay = checkOf(TraceFile.read(file)).replay(file);
       System.out.println(replay.report());
-      return replay.violation().isPresent() ? Exit.FAILED
+      return replay.violation().isPresent()
+          ? Exit.FAILED
           : replay.outcome() == Replay.Outcome.UNDECIDED ? Exit.INCONCLUSIVE : Exit.HELD;
     } catch (DamagedTrace damaged) {
       throw new Exit(Exit.BAD_INPUT, damaged.getMessage());
@@ -27,16 +39,27 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private static Check checkOf(Trace trace) {
-    return suiteOf(trace).flatMap(suite -> suite.find(trace.check()))
+    return suiteOf(trace)
+        .flatMap(suite -> suite.find(trace.check()))
         .or(() -> new Catalogue(Suite.all()).find(trace.check()).map(Catalogue.Entry::check))
-        .orElseThrow(() -> new Exit(Exit.BAD_INPUT,
-            "the trace is of the check " + trace.check() + ", which no suite here has. Put its classes in PIECEWISE_CLASSPATH."));
+        .orElseThrow(
+            () ->
+                new Exit(
+                    Exit.BAD_INPUT,
+                    "the trace is of the check "
+                        + trace.check()
+                        + ", which no suite here has. Put its classes in PIECEWISE_CLASSPATH."));
   }
 
-  /** The suite that the trace names need not be listed as a service, as a JUnit test's seldom is. */
+  /**
+   * The suite that the trace names need not be listed as a service, as a JUnit test's seldom is.
+   */
   private static Optional<Suite> suiteOf(Trace trace) {
     try {
-      var constructor = Class.forName(trace.suite(), false, Suite.class.getClassLoader()).asSubclass(Suite.class).getDeclaredConstructor();
+      var constructor =
+          Class.forName(trace.suite(), false, Suite.class.getClassLoader())
+              .asSubclass(Suite.class)
+              .getDeclaredConstructor();
       constructor.setAccessible(true);
       return Optional.of(constructor.newInstance());
     } catch (ReflectiveOperationException | ClassCastException _) {

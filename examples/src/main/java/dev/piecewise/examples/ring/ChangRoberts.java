@@ -1,5 +1,17 @@
 package dev.piecewise.examples.ring;
 
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Chang and Roberts' election on a ring: the smallest id among the initiators wins. The TLA+
  * examples count 137 states for three nodes, over all eight sets of initiators.
@@ -8,7 +20,11 @@ public final class ChangRoberts implements Suite {
   private static final int NODES = 3;
   private static final Interface<Integer> NODE = Interface.of("node", Integer.class);
 
-  private enum Role { CANDIDATE, LOST, WON }
+  private enum Role {
+    CANDIDATE,
+    LOST,
+    WON
+  }
 
   private static final class Node implements Machine<Integer> {
     private Role role;
@@ -46,9 +62,10 @@ public final class ChangRoberts implements Suite {
   }
 
   private static Check check(int initiators) {
-    Piece ring = Piece.real("ring")
-        .bind(self -> new Node((initiators >> self.node() & 1) == 1), NODE)
-        .start(IntStream.range(0, NODES).mapToObj(NODE::at).toArray(Ref<?>[]::new));
+    Piece ring =
+        Piece.real("ring")
+            .bind(self -> new Node((initiators >> self.node() & 1) == 1), NODE)
+            .start(IntStream.range(0, NODES).mapToObj(NODE::at).toArray(Ref<?>[]::new));
     return Check.named("examples.chang-roberts." + initiators)
         .of(ring)
         .faults(Faults.reordering())

@@ -1,5 +1,11 @@
 package dev.piecewise.examples.twophase;
 
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+
 /** Listens to changes of stage. Refinement compares events, so this makes the stages visible. */
 final class Observer implements Machine<Observer.Entered> {
   record Entered(int manager, Stage stage) {}

@@ -1,4 +1,9 @@
 package dev.piecewise.examples.twophase;
 
 /** Where a resource manager is in a transaction. */
-enum Stage { WORKING, PREPARED, COMMITTED, ABORTED }
+enum Stage {
+  WORKING,
+  PREPARED,
+  COMMITTED,
+  ABORTED
+}

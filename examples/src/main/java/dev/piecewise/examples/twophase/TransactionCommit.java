@@ -1,6 +1,18 @@
 package dev.piecewise.examples.twophase;
 
-/** Lamport's TCommit: what any commit protocol must look like, with no messages and no coordinator. */
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Spontaneous;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Lamport's TCommit: what any commit protocol must look like, with no messages and no coordinator.
+ */
 final class TransactionCommit implements Machine<Void>, Spontaneous {
   private static final Interface<Void> ALL_MANAGERS = Interface.of("all managers", Void.class);
 
@@ -33,18 +45,21 @@ final class TransactionCommit implements Machine<Void>, Spontaneous {
       if (stage == Stage.PREPARED && canCommit) {
         offer(actions, manager, Stage.COMMITTED);
       }
-      if ((stage == Stage.WORKING || stage == Stage.PREPARED) && !stages.contains(Stage.COMMITTED)) {
+      if ((stage == Stage.WORKING || stage == Stage.PREPARED)
+          && !stages.contains(Stage.COMMITTED)) {
         offer(actions, manager, Stage.ABORTED);
       }
     }
   }
 
   private void offer(Actions actions, int manager, Stage next) {
-    actions.will("make " + manager + " " + next, context -> {
-      stages.set(manager - 1, next);
-      if (reporting) {
-        Observer.report(manager, next, context);
-      }
-    });
+    actions.will(
+        "make " + manager + " " + next,
+        context -> {
+          stages.set(manager - 1, next);
+          if (reporting) {
+            Observer.report(manager, next, context);
+          }
+        });
   }
 }

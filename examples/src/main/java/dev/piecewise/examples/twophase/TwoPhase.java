@@ -1,16 +1,30 @@
 package dev.piecewise.examples.twophase;
 
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Spontaneous;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
 /**
  * Lamport's TwoPhase specification, with one machine for each manager. Each field is one of its
  * variables, and a sticky network is its set of messages, so the two have the same states.
  */
 public final class TwoPhase {
   /** What the transaction manager tells the resource managers. */
-  enum Decision { COMMIT, ABORT }
+  enum Decision {
+    COMMIT,
+    ABORT
+  }
 
   record Prepared(int manager) {}
 
-  static final Interface<Prepared> COORDINATOR = Interface.of("transaction manager", Prepared.class);
+  static final Interface<Prepared> COORDINATOR =
+      Interface.of("transaction manager", Prepared.class);
   static final Interface<Decision> MANAGER = Interface.of("resource manager", Decision.class);
 
   private TwoPhase() {}

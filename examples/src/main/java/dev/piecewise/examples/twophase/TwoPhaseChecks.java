@@ -1,6 +1,12 @@
 package dev.piecewise.examples.twophase;
 
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.View;
 import dev.piecewise.examples.twophase.TwoPhase.ResourceManager;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Checks whose numbers of states are known from other tools. */
 public final class TwoPhaseChecks implements Suite {
@@ -39,7 +45,10 @@ public final class TwoPhaseChecks implements Suite {
 
   /** Has 34 states. */
   static Check transactionCommit() {
-    return Check.named("examples.tcommit").of(TransactionCommit.piece(USUAL_MANAGERS, false)).faults(Faults.sticky()).onRequest();
+    return Check.named("examples.tcommit")
+        .of(TransactionCommit.piece(USUAL_MANAGERS, false))
+        .faults(Faults.sticky())
+        .onRequest();
   }
 
   private static boolean isConsistent(View view) {
