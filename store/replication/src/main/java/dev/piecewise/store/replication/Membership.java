@@ -42,7 +42,7 @@ public record Membership(List<Integer> voters, List<Integer> outgoing) {
     return List.copyOf(everyone);
   }
 
-  boolean isQuorum(IntPredicate agrees, IntPredicate trusted) {
+  public boolean isQuorum(IntPredicate agrees, IntPredicate trusted) {
     return reachedByQuorum(node -> agrees.test(node) ? 1 : 0, trusted) > 0;
   }
 

@@ -52,6 +52,15 @@ public final class Replica implements Machine<Object> {
     return log.pointAt(log.commitIndex());
   }
 
+  public Point last() {
+    return log.pointAt(log.lastIndex());
+  }
+
+  /** The last entry that a crash would leave, counting a snapshot that the client has saved. */
+  public Point lastDurable() {
+    return log.pointAt(Math.max(log.durableIndex(), log.base().index()));
+  }
+
   /** Whether this replica has a committed entry, or has had it and forgotten it. */
   public boolean holds(Point committed) {
     return log.holds(committed);

@@ -56,6 +56,11 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     nodes.forEach(node -> clients.put(node, new Client()));
   }
 
+  /** How many requests have come out of the budget. */
+  public int asked() {
+    return proposals + confirms + saves + changes;
+  }
+
   /** How many clients think that they lead. */
   public long leaders() {
     return clients.values().stream().filter(client -> client.reign > 0).count();

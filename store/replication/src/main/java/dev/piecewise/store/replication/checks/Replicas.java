@@ -1,0 +1,44 @@
+package dev.piecewise.store.replication.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Raft;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.replication.ReplicationSettings;
+import dev.piecewise.store.replication.ReplicationSettings.Batching;
+import dev.piecewise.store.replication.ReplicationSettings.Retention;
+import dev.piecewise.store.replication.ReplicationSettings.Timing;
+import java.time.Duration;
+import java.util.List;
+
+/** The real replicas of one log, as a piece. */
+public final class Replicas {
+  /** The checker ignores delays. Equal ones keep the back-off from telling states apart. */
+  private static final Duration ANY = Duration.ofSeconds(1);
+
+  /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
+  public static final ReplicationSettings TINY =
+      new ReplicationSettings(
+          new Timing(ANY, ANY, ANY, 2, 1), new Batching(2, Integer.MAX_VALUE, 2), Retention.NONE);
+
+  private Replicas() {}
+
+  public static Piece real(String name, List<Integer> members) {
+    return real(name, members, List.of(), TINY);
+  }
+
+  /** The members are founders, and the spares start on empty disks. */
+  public static Piece real(
+      String name, List<Integer> members, List<Integer> spares, ReplicationSettings settings) {
+    Piece piece =
+        Piece.real("replication").bind(_ -> new Replica(settings), Log.REPLICA, Raft.PEER);
+    for (int node : members) {
+      piece = piece.startOn(Log.REPLICA.at(node, name), Replication.foundingRows(members));
+    }
+    for (int node : spares) {
+      piece = piece.start(Log.REPLICA.at(node, name));
+    }
+    return piece.hide(Raft.PEER);
+  }
+}
