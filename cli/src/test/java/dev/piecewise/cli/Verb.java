@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** What came of running a verb in this JVM, as the launcher would have. */
 public record Verb(int exitCode, String out, String err) {
@@ -20,13 +21,14 @@ public record Verb(int exitCode, String out, String err) {
         Piecewise.commandLine()
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
-            .execute(
-                Arrays.stream(arguments)
-                    .map(each -> each instanceof Object[] many ? many : new Object[] {each})
-                    .flatMap(Arrays::stream)
-                    .map(Object::toString)
-                    .toArray(String[]::new));
+            .execute(words(arguments).toArray(String[]::new));
     return new Verb(exitCode, out.toString(), err.toString());
+  }
+
+  private static Stream<String> words(Object argument) {
+    return argument instanceof Object[] many
+        ? Arrays.stream(many).flatMap(Verb::words)
+        : Stream.of(argument.toString());
   }
 
   public Verb succeeds() {

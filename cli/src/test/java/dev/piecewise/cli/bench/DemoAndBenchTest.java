@@ -1,0 +1,87 @@
+package dev.piecewise.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.piecewise.cli.Piecewise;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoAndBenchTest {
+  @TempDir Path root;
+
+  private Process demo() throws IOException {
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dpiecewise.root=" + root,
+            Piecewise.class.getName(),
+            "demo");
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.redirectErrorStream(true).start();
+  }
+
+  private static void readUntil(BufferedReader story, String words) throws IOException {
+    var told = new ArrayList<String>();
+    for (String line; (line = story.readLine()) != null; told.add(line)) {
+      if (line.contains(words)) {
+        return;
+      }
+    }
+    throw new AssertionError("the demo never said '" + words + "', but " + told);
+  }
+
+  private void assertNothingIsLeft() {
+    assertThat(root.resolve(".piecewise")).isEmptyDirectory();
+    assertThat(ProcessHandle.allProcesses().flatMap(each -> each.info().commandLine().stream()))
+        .noneMatch(command -> command.contains(root.toString()));
+  }
+
+  @Test
+  void theDemoKillsALeaderLosesNothingAndCleansUp() throws Exception {
+    Process demo = demo();
+
+    for (String words : List.of("kill -9", "taken over", "no money was lost", "audit passed")) {
+      readUntil(demo.inputReader(), words);
+    }
+    assertThat(demo.waitFor()).isZero();
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void anInterruptedDemoCleansUpToo() throws Exception {
+    Process demo = demo();
+    readUntil(demo.inputReader(), "Opening");
+    assertThat(demo.children()).hasSize(3);
+
+    demo.destroy();
+    demo.waitFor();
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void benchReportsAnAuditedRunAndCanGoOnFromItsBalances() throws Exception {
+    String[] brief = {"--rate=500", "--time=2s", "--warm-up=1s", "--accounts=5000"};
+    try (var cluster = TestCluster.start(root, 3, 8)) {
+      JsonNode report = cluster.run("bench", brief, "--json").succeeds().json();
+
+      assertThat(report.get("audit_passed").asBoolean()).isTrue();
+      assertThat(report.get("committed_per_second").asDouble()).isBetween(350.0, 600.0);
+      assertThat(report.at("/figures/reads/p99_ms").asDouble()).isPositive();
+      assertThat(report.at("/costs/cpu_micros_per_commit").asDouble()).isPositive();
+      assertThat(report.at("/audit/transfers").asLong()).isGreaterThan(1_300);
+
+      String node = "127.0.0.1:" + cluster.port(1);
+      assertThat(Verb.run("bench", "--connect", node, brief, "--reuse").succeeds().out())
+          .contains("The audit passed");
+    }
+  }
+}
