@@ -3,7 +3,6 @@ package dev.piecewise.runtime.codec;
 import com.google.protobuf.CodedInputStream;
 import dev.piecewise.machine.Interface;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
@@ -44,9 +43,7 @@ public final class Codec {
   }
 
   public byte[] encode(Object value) {
-    Encoder encoder = newEncoder();
-    int length = encoder.encode(value);
-    return Arrays.copyOf(encoder.array(), length);
+    return newEncoder().encodeToArray(value);
   }
 
   public Object decode(byte[] bytes) {

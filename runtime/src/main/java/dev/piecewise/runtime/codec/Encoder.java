@@ -3,6 +3,7 @@ package dev.piecewise.runtime.codec;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 
 /** Encodes into an array that it reuses. Not thread-safe. */
 public final class Encoder {
@@ -45,6 +46,11 @@ public final class Encoder {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  public byte[] encodeToArray(Object value) {
+    int encoded = encode(value);
+    return Arrays.copyOf(array, encoded);
   }
 
   /** Holds the last value until the next is encoded. */

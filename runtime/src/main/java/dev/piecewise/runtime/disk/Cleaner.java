@@ -1,9 +1,7 @@
 package dev.piecewise.runtime.disk;
 
-import dev.piecewise.machine.Bytes;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -66,12 +64,12 @@ final class Cleaner {
   private void evacuate(Segment segment, GroupCommit log) throws InterruptedException {
     long unsyncedBytes = 0;
     for (LogIndex index : indexes) {
-      for (Map.Entry<Bytes, Location> row : index.rowsIn(segment)) {
-        byte[] value = row.getValue().read();
+      for (LogIndex.Row row : index.rowsIn(segment)) {
+        byte[] value = row.location().read();
         Edits edits = index.newEdits();
-        edits.put(row.getKey(), value, value.length);
+        edits.put(row.key(), value, value.length);
         synchronized (index) {
-          if (row.getValue().equals(index.get(row.getKey()))) {
+          if (row.location().equals(index.get(row.key()))) {
             edits.commit(log, index);
           }
         }

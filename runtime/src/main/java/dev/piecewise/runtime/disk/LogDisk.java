@@ -4,10 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,16 +29,11 @@ record LogDisk(
 
   @Override
   public List<Row> scan(Bytes from, Bytes to, int limit) {
-    var rows = new ArrayList<Row>();
     synchronized (index) {
-      for (Map.Entry<Bytes, Location> row : index.range(from, to).entrySet()) {
-        if (rows.size() >= limit) {
-          break;
-        }
-        rows.add(new Row(row.getKey(), codec.decode(row.getValue().read())));
-      }
+      return index.scan(from, to, limit).stream()
+          .map(row -> new Row(row.key(), codec.decode(row.location().read())))
+          .toList();
     }
-    return Collections.unmodifiableList(rows);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.machine.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,11 +14,16 @@ import java.util.TreeMap;
  * from before they append until they have updated it, so it changes in the order of the log.
  */
 final class LogIndex {
-  /** What a row takes in the log besides its key and value, when it has been moved. */
-  private static final int ROW_OVERHEAD_BYTES = 32;
+  record Row(Bytes key, Location location) {}
+
+  /** What a row takes in the log besides its owner, key and value, when it has been moved. */
+  private static final int ROW_OVERHEAD_BYTES = 18;
 
   private final byte[] owner;
-  private final NavigableMap<Bytes, Location> rows = new TreeMap<>();
+
+  /** By the least key that each may hold. There is always one for the empty key. */
+  private final NavigableMap<Bytes, Leaf> leaves = new TreeMap<>(Map.of(Bytes.EMPTY, new Leaf()));
+
   private long liveBytes;
 
   LogIndex(String owner) {
@@ -28,27 +34,59 @@ final class LogIndex {
     return new Edits(owner);
   }
 
+  /** Null if there is no such row. */
   Location get(Bytes key) {
-    return rows.get(key);
+    Leaf leaf = leaves.floorEntry(key).getValue();
+    int row = leaf.ceiling(key);
+    return leaf.hasKeyAt(row, key) ? leaf.location(row) : null;
   }
 
-  NavigableMap<Bytes, Location> range(Bytes from, Bytes to) {
-    return MemoryDisk.range(rows, from, to);
+  List<Row> scan(Bytes from, Bytes to, int limit) {
+    var rows = new ArrayList<Row>();
+    for (Leaf leaf : leavesOver(from, to).values()) {
+      int end = leaf.ceiling(to);
+      for (int row = leaf.ceiling(from); row < end; row++) {
+        if (rows.size() >= limit) {
+          return rows;
+        }
+        rows.add(new Row(leaf.key(row), leaf.location(row)));
+      }
+    }
+    return rows;
   }
 
   void put(Bytes key, Location location) {
-    liveBytes += size(key, location) - size(key, rows.put(key, location));
+    Map.Entry<Bytes, Leaf> entry = leaves.floorEntry(key);
+    Leaf leaf = entry.getValue();
+    int row = leaf.ceiling(key);
+    if (leaf.hasKeyAt(row, key)) {
+      liveBytes -= size(leaf, row, row + 1);
+      leaf.set(row, location);
+    } else {
+      leaf.insert(row, key, location);
+    }
+    liveBytes += size(leaf, row, row + 1);
+    if (leaf.size() >= Leaf.MAX_ROWS) {
+      leaves.put(entry.getKey(), leaf.splitOffLowerHalf());
+      leaves.put(leaf.key(0), leaf);
+    }
   }
 
   void delete(Bytes key) {
-    liveBytes -= size(key, rows.remove(key));
+    deleteRange(key, key.concat(Bytes.wrap(new byte[1])));
   }
 
   void deleteRange(Bytes from, Bytes to) {
-    for (var each = range(from, to).entrySet().iterator(); each.hasNext(); ) {
-      Map.Entry<Bytes, Location> row = each.next();
-      liveBytes -= size(row.getKey(), row.getValue());
-      each.remove();
+    for (var each = leavesOver(from, to).entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Bytes, Leaf> entry = each.next();
+      Leaf leaf = entry.getValue();
+      int start = leaf.ceiling(from);
+      int end = leaf.ceiling(to);
+      liveBytes -= size(leaf, start, end);
+      leaf.remove(start, end);
+      if (leaf.size() == 0 && entry.getKey().length() > 0) {
+        each.remove();
+      }
     }
   }
 
@@ -56,16 +94,23 @@ final class LogIndex {
     return liveBytes;
   }
 
-  synchronized List<Map.Entry<Bytes, Location>> rowsIn(Segment segment) {
-    return rows.entrySet().stream()
-        .filter(row -> row.getValue().block().isIn(segment))
-        .map(row -> Map.entry(row.getKey(), row.getValue()))
-        .toList();
+  synchronized List<Row> rowsIn(Segment segment) {
+    var rows = new ArrayList<Row>();
+    for (Leaf leaf : leaves.values()) {
+      for (int row = 0; row < leaf.size(); row++) {
+        if (leaf.isIn(row, segment)) {
+          rows.add(new Row(leaf.key(row), leaf.location(row)));
+        }
+      }
+    }
+    return rows;
   }
 
-  private long size(Bytes key, Location location) {
-    return location == null
-        ? 0
-        : (long) ROW_OVERHEAD_BYTES + owner.length + key.length() + location.length();
+  private Map<Bytes, Leaf> leavesOver(Bytes from, Bytes to) {
+    return from.compareTo(to) < 0 ? leaves.subMap(leaves.floorKey(from), to) : Map.of();
+  }
+
+  private long size(Leaf leaf, int from, int to) {
+    return leaf.bytes(from, to) + (long) (to - from) * (ROW_OVERHEAD_BYTES + owner.length);
   }
 }

@@ -23,7 +23,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public List<Row> scan(Bytes from, Bytes to, int limit) {
-    return range(rows, from, to).entrySet().stream()
+    return range(from, to).entrySet().stream()
         .limit(limit)
         .map(row -> new Row(row.getKey(), row.getValue()))
         .toList();
@@ -35,7 +35,7 @@ public final class MemoryDisk implements Disk {
       switch (change) {
         case Put(Bytes key, Object value) -> rows.put(key, value);
         case Delete(Bytes key) -> rows.remove(key);
-        case DeleteRange(Bytes from, Bytes to) -> range(rows, from, to).clear();
+        case DeleteRange(Bytes from, Bytes to) -> range(from, to).clear();
       }
     }
   }
@@ -46,7 +46,7 @@ public final class MemoryDisk implements Disk {
   }
 
   /** A view that is empty, not an error, if the range is backwards. */
-  static <V> NavigableMap<Bytes, V> range(NavigableMap<Bytes, V> rows, Bytes from, Bytes to) {
+  private NavigableMap<Bytes, Object> range(Bytes from, Bytes to) {
     return rows.subMap(from, true, from.compareTo(to) < 0 ? to : from, false);
   }
 }

@@ -5,6 +5,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -18,7 +19,12 @@ final class RocksOptions implements AutoCloseable {
   private static final int CACHE_SHARD_BITS = 3;
 
   final Options database;
+
+  /** No insert hints: in a batch with a range deletion, they make concurrent writers lose rows. */
   final WriteOptions writing = new WriteOptions().setDisableWAL(true);
+
+  /** Does not wait for compaction to catch up, or the logs could not be truncated meanwhile. */
+  final FlushOptions flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
   private final Cache cache;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
@@ -60,6 +66,7 @@ final class RocksOptions implements AutoCloseable {
   public void close() {
     database.close();
     writing.close();
+    flushing.close();
     bloom.close();
     cache.close();
   }

@@ -8,12 +8,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -38,6 +39,7 @@ public final class RocksStore implements DiskStore {
   private final ThreadLocal<Encoder> encoders;
   private final RocksOptions options;
   private final RocksDB database;
+  private final Map<String, RocksRows> owners = new ConcurrentHashMap<>();
   private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Worker flushing;
@@ -67,17 +69,15 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public Disk disk(String owner, Consumer<Object> synced) {
+    RocksRows rows =
+        owners.computeIfAbsent(owner, _ -> new RocksRows(database, options.writing, owner, codec));
     return new RocksDisk(
-        database,
-        options.writing,
-        RocksDisk.prefixOf(owner),
-        codec,
-        encoders::get,
-        reminder -> sync(() -> synced.accept(reminder)));
+        rows, encoders::get, reminder -> waiters.add(() -> synced.accept(reminder)));
   }
 
   @Override
   public void sync(Runnable done) {
+    owners.values().forEach(RocksRows::spill);
     waiters.add(done);
   }
 
@@ -88,26 +88,29 @@ public final class RocksStore implements DiskStore {
   }
 
   private void flushOnRequest(Duration pause) throws InterruptedException, RocksDBException {
-    // A node must not wait for compaction to catch up before it may truncate its logs.
-    try (FlushOptions flush = new FlushOptions()) {
-      flush.setWaitForFlush(true).setAllowWriteStall(true);
-      do {
-        List<Runnable> batch = new ArrayList<>(List.of(waiters.take()));
-        waiters.drainTo(batch);
-        database.flush(flush);
-        batch.forEach(Runnable::run);
-      } while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS));
-    }
+    do {
+      List<Runnable> batch = new ArrayList<>(List.of(waiters.take()));
+      waiters.drainTo(batch);
+      database.flush(options.flushing);
+      batch.forEach(Runnable::run);
+    } while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   /** Flushes too, so that the next start has less to replay. */
   @Override
   public void close() {
     closing.countDown();
-    sync(() -> {});
+    waiters.add(() -> {});
     flushing.join();
-    database.close();
-    options.close();
+    try (options;
+        database) {
+      if (!flushing.hasFailed()) {
+        owners.values().forEach(RocksRows::spill);
+        database.flush(options.flushing);
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
   }
 
   static RuntimeException failure(RocksDBException e) {

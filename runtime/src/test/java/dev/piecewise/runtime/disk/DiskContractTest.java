@@ -65,6 +65,44 @@ class DiskContractTest {
   }
 
   @Test
+  void thousandsOfKeysOfAnyLengthStayInOrder() throws IOException {
+    var random = new Random(1);
+    Disk expected = new MemoryDisk(_ -> {});
+    Bytes end = Bytes.wrap(new byte[] {-1});
+    for (int life = 0; life < 2; life++) {
+      try (DiskStore store = kind.open(folder, failures::add)) {
+        Disk disk = store.disk("owner", _ -> {});
+        for (int step = 0; step < 20_000; step++) {
+          Bytes key = anyKey(random);
+          Bytes other = anyKey(random);
+          List<Disk.Change> write =
+              List.of(
+                  step % 2000 == 0 ? new Disk.DeleteRange(key, other) : new Disk.Delete(other),
+                  new Disk.Put(key, step));
+          assertThat(disk.get(key)).isEqualTo(expected.get(key));
+          if (step % 500 == 0) {
+            assertThat(disk.scan(key, other, 300)).isEqualTo(expected.scan(key, other, 300));
+          }
+          disk.write(write);
+          expected.write(write);
+        }
+        assertThat(disk.scan(Bytes.EMPTY, end, Integer.MAX_VALUE))
+            .hasSizeGreaterThan(1000)
+            .isEqualTo(expected.scan(Bytes.EMPTY, end, Integer.MAX_VALUE));
+      }
+    }
+  }
+
+  /** From few enough bytes, on both sides of 128, that keys often repeat or begin one another. */
+  private static Bytes anyKey(Random random) {
+    var key = new byte[random.nextInt(10)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (random.nextInt(4) * 80);
+    }
+    return Bytes.wrap(key);
+  }
+
+  @Test
   void syncsFinishInTheOrderAskedWithOrWithoutWrites() throws Exception {
     var finished = new LinkedBlockingQueue<Object>();
     try (DiskStore store = kind.open(folder, failures::add)) {
