@@ -23,7 +23,7 @@ public final class Catalog {
   final Wiring wiring;
   final Coverage coverage;
   final Observation nothingSeen;
-  private final Memo<Numbering<Frozen, LocalState>> locals = new Memo<>();
+  private final Numbering<Integer, Numbering<Frozen, LocalState>> locals = new Numbering<>();
   private final Numbering<Envelope, Letter> letters = new Numbering<>();
   private final Numbering<Link, Integer> links = new Numbering<>();
   private final Numbering<List<Sighting>, Observation> observations = new Numbering<>();
@@ -79,16 +79,19 @@ public final class Catalog {
         .intern(frozen, number -> new LocalState(this, home, number, frozen, local.awaitsStart()));
   }
 
-  /** Number 0 is always the empty address. */
   private Numbering<Frozen, LocalState> statesOf(int slot) {
-    Numbering<Frozen, LocalState> states = locals.get(slot);
-    if (states != null) {
-      return states;
+    for (int next = locals.size(); next <= slot; next++) {
+      locals.intern(next, this::newSlot);
     }
+    return locals.get(slot);
+  }
+
+  /** Number 0 is always the empty address. */
+  private Numbering<Frozen, LocalState> newSlot(int slot) {
     Frozen empty = Frozen.of(new Local());
-    states = new Numbering<>();
+    var states = new Numbering<Frozen, LocalState>();
     states.intern(empty, number -> new LocalState(this, wiring.home(slot), number, empty, false));
-    return locals.put(slot, states);
+    return states;
   }
 
   Letter letter(int number) {

@@ -10,6 +10,12 @@ final class Numbering<K, V> {
   private final Map<K, V> byKey = new ConcurrentHashMap<>();
   private volatile Object[] byNumber = new Object[16];
 
+  private volatile int size;
+
+  int size() {
+    return size;
+  }
+
   V intern(K key, IntFunction<V> create) {
     V known = byKey.get(key);
     return known != null ? known : add(key, create);
@@ -18,11 +24,12 @@ final class Numbering<K, V> {
   private synchronized V add(K key, IntFunction<V> create) {
     V value = byKey.get(key);
     if (value == null) {
-      int number = byKey.size();
+      int number = size;
       value = create.apply(number);
       Object[] all = number < byNumber.length ? byNumber : Arrays.copyOf(byNumber, 2 * number);
       all[number] = value;
       byNumber = all;
+      size = number + 1;
       byKey.put(key, value);
     }
     return value;

@@ -135,7 +135,7 @@ public final class StateSet {
       at = state.decode(block.bytes, at);
       hashes[count] = hash(block.bytes, offsets[count], at);
     }
-    prefetch(into, hashes, count);
+    prefetch(into, hashes, count, new long[count]);
     for (int each = 0; each < count; each++) {
       long entry = entry(hashes[each], block, offsets[each]);
       int index = indexOf(hashes[each], into);
@@ -146,9 +146,9 @@ public final class StateSet {
   }
 
   /** Reads many entries with nothing in between, so that their cache misses overlap. */
-  static void prefetch(long[] table, long[] hashes, int count) {
+  static void prefetch(long[] table, long[] hashes, int count, long[] into) {
     for (int each = 0; each < count; each++) {
-      long _ = (long) ENTRIES.getOpaque(table, indexOf(hashes[each], table));
+      into[each] = table[indexOf(hashes[each], table)];
     }
   }
 

@@ -89,7 +89,7 @@ public final class StateWriter {
 
   /** Warms the entries of a batch, and then the stored states that they seem to match. */
   private void prefetch(long[] table) {
-    StateSet.prefetch(table, hashes, count);
+    StateSet.prefetch(table, hashes, count, candidates);
     int found = 0;
     for (int each = 0; each < count; each++) {
       int index = StateSet.indexOf(hashes[each], table);

@@ -29,10 +29,11 @@ public abstract class StateView implements View {
 
   @Override
   public <T> List<T> all(Class<T> type) {
-    var found = new ArrayList<T>();
+    var found = new ArrayList<T>(localCount());
     for (int index = 0; index < localCount(); index++) {
-      if (type.isInstance(localAt(index).machine)) {
-        found.add(type.cast(localAt(index).machine));
+      Object machine = localAt(index).machine;
+      if (type.isInstance(machine)) {
+        found.add(type.cast(machine));
       }
     }
     for (Monitor monitor : monitors().all()) {
