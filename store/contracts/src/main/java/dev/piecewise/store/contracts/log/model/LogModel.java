@@ -64,6 +64,11 @@ public final class LogModel implements SharedModel<Log.Request> {
     return name;
   }
 
+  /** The nodes that run a replica, member or not. */
+  public List<Integer> nodes() {
+    return List.copyOf(replicas.keySet());
+  }
+
   public List<Object> committed() {
     return List.copyOf(committed);
   }

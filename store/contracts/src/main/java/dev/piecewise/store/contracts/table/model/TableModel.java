@@ -37,6 +37,9 @@ public final class TableModel implements SharedModel<Table.Request> {
   /** While nobody leads, the last leader's open writes. Any prefix of them may have committed. */
   private final List<Table.Write> leftWrites = new ArrayList<>();
 
+  /** Whether there has been a reign or a crash. Until then the first node is the one to lead. */
+  private boolean begun;
+
   public TableModel(String name, List<Integer> nodes, Contents initial) {
     this.name = name;
     this.nodes = List.copyOf(nodes);
@@ -80,6 +83,7 @@ public final class TableModel implements SharedModel<Table.Request> {
 
   @Override
   public void crashed(int node, Crash crash) {
+    begun = true;
     endReign(node);
     if (crash == Crash.FOR_GOOD) {
       reignsBegun.remove(node);
@@ -94,7 +98,7 @@ public final class TableModel implements SharedModel<Table.Request> {
       String who = "node " + node;
       ModelReign reign = reigns.get(node);
       if (reign == null) {
-        if (newest() == null) {
+        if (newest() == null && (begun || node == nodes.getFirst())) {
           actions.will(who + " leads", step -> lead(node, step));
         } else {
           actions.mishap(who + " takes over", step -> lead(node, step));
@@ -121,6 +125,7 @@ public final class TableModel implements SharedModel<Table.Request> {
     if (previous != null) {
       previous.depose(landed);
     }
+    begun = true;
     leftContents = null;
     leftWrites.clear();
     begin(node, new ModelReign(Standing.NEWEST, contents), step);
