@@ -110,12 +110,34 @@ public final class State {
     at = write(bytes, at, spent);
     at = write(bytes, at, gone);
     at = write(bytes, at, slotCount);
-    at = write(bytes, at, letterCount);
-    for (int index = 0; index < slotCount; index++) {
-      at = write(bytes, at, slots[index]);
+    at = write(bytes, at, slots, slotCount);
+    long bits = lettersAsBits();
+    return bits > 0
+        ? write(bytes, at, (bits << 1) | 1)
+        : write(bytes, write(bytes, at, (long) letterCount << 1), letters, letterCount);
+  }
+
+  /** Many letters with small, rising numbers take less room as bits. Returns 0 for any others. */
+  private long lettersAsBits() {
+    if (letterCount == 0 || letters[letterCount - 1] >= Math.min(Long.SIZE - 2, 7 * letterCount)) {
+      return 0;
     }
+    long bits = 0;
+    int previous = -1;
     for (int index = 0; index < letterCount; index++) {
-      at = write(bytes, at, letters[index]);
+      if (letters[index] <= previous) {
+        return 0;
+      }
+      previous = letters[index];
+      bits |= 1L << previous;
+    }
+    return bits;
+  }
+
+  private static int write(byte[] bytes, int start, int[] numbers, int count) {
+    int at = start;
+    for (int index = 0; index < count; index++) {
+      at = write(bytes, at, numbers[index]);
     }
     return at;
   }
@@ -137,27 +159,29 @@ public final class State {
     spent = read(bytes);
     gone = read(bytes);
     slotCount = (int) read(bytes);
-    letterCount = (int) read(bytes);
     slots = fit(slots, slotCount);
-    letters = fit(letters, letterCount);
     for (int index = 0; index < slotCount; index++) {
       slots[index] = (int) read(bytes);
     }
-    for (int index = 0; index < letterCount; index++) {
-      letters[index] = (int) read(bytes);
+    long head = read(bytes);
+    boolean asBits = (head & 1) == 1;
+    long bits = head >>> 1;
+    letterCount = asBits ? Long.bitCount(bits) : (int) bits;
+    letters = fit(letters, letterCount);
+    for (int index = 0; index < letterCount; index++, bits &= bits - 1) {
+      letters[index] = asBits ? Long.numberOfTrailingZeros(bits) : (int) read(bytes);
     }
     return position;
   }
 
   private long read(byte[] bytes) {
-    long number = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = bytes[position++];
+    byte next = bytes[position++];
+    long number = next & 0x7f;
+    for (int shift = 7; next < 0; shift += 7) {
+      next = bytes[position++];
       number |= (next & 0x7fL) << shift;
-      if (next >= 0) {
-        return number;
-      }
     }
+    return number;
   }
 
   /** An immutable copy that can be a key. */
