@@ -1,6 +1,7 @@
 package dev.piecewise.checker.packed;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -14,6 +15,11 @@ public final class Block {
   byte[] bytes;
   int used;
 
+  /** {@link State#asleep} for each state, or null once it is no longer needed. */
+  private int[] asleep = new int[64];
+
+  private int count;
+
   Block(int number, int capacity) {
     this.number = number;
     bytes = new byte[capacity];
@@ -23,10 +29,22 @@ public final class Block {
     return parents;
   }
 
+  void append(int length, int sleepers) {
+    asleep = count < asleep.length ? asleep : Arrays.copyOf(asleep, 2 * count);
+    asleep[count++] = sleepers;
+    used += length;
+  }
+
+  /** Says that its states have been expanded. From now on no step from them is left out. */
+  public void wake() {
+    asleep = null;
+  }
+
   /** Puts each state in turn into {@code state}, until the visitor returns false. */
   public void forEach(State state, BooleanSupplier visitor) {
-    for (int at = 0; at < used; ) {
+    for (int at = 0, index = 0; at < used; index++) {
       at = state.decode(bytes, at);
+      state.asleep = asleep == null ? 0 : asleep[index];
       if (!visitor.getAsBoolean()) {
         return;
       }

@@ -137,6 +137,7 @@ final class LocalState {
         effects,
         seen,
         after == this && effects.length == 0 && delivery == null,
+        Commuting.Footprint.of(home.slot, effects, seen[effects.length]),
         null);
   }
 

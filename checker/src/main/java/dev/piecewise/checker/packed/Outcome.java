@@ -18,6 +18,7 @@ record Outcome(
     Effect[] effects,
     Observation[] seen,
     boolean inert,
+    Commuting.Footprint footprint,
     Found failure) {
   /**
    * A send or a creation.
@@ -29,6 +30,6 @@ record Outcome(
   record Effect(Route target, Letter letter, int node, boolean leaves, boolean worthCutting) {}
 
   static Outcome failed(List<Integer> choices, Found failure) {
-    return new Outcome(choices, null, null, null, false, failure);
+    return new Outcome(choices, null, null, null, false, null, failure);
   }
 }

@@ -26,6 +26,12 @@ public final class State {
 
   int letterCount;
 
+  /**
+   * Not part of the state: a bit for each slot whose steps need not be taken from here, because the
+   * same states are reached in another order. See {@link Commuting}.
+   */
+  int asleep;
+
   private int position;
 
   int slot(int slot) {
@@ -86,6 +92,7 @@ public final class State {
     observers = other.observers;
     spent = other.spent;
     gone = other.gone;
+    asleep = 0;
     slotCount = other.slotCount;
     letterCount = other.letterCount;
     if (slots.length < slotCount || letters.length < letterCount) {

@@ -11,6 +11,7 @@ public final class StateWriter {
   private final StateSet set;
   private final int[] ends = new int[BATCH + 1];
   private final long[] hashes = new long[BATCH];
+  private final int[] asleep = new int[BATCH];
   private final long[] candidates = new long[BATCH];
   private final List<Block> written = new ArrayList<>();
   private byte[] waiting = new byte[4096];
@@ -33,6 +34,7 @@ public final class StateWriter {
 
   public void add(State state) {
     ends[count + 1] = encode(state);
+    asleep[count] = state.asleep;
     if (++count == BATCH) {
       flush();
     }
@@ -78,7 +80,7 @@ public final class StateWriter {
       prefetch(table);
       int added = 0;
       for (int each = 0; each < count; each++) {
-        added += insert(table, hashes[each], ends[each], ends[each + 1]) ? 1 : 0;
+        added += insert(table, each) ? 1 : 0;
       }
       set.size.addAndGet(added);
     } finally {
@@ -108,11 +110,15 @@ public final class StateWriter {
     warmth = sum;
   }
 
-  private boolean insert(long[] table, long hash, int from, int to) {
+  private boolean insert(long[] table, int each) {
+    long hash = hashes[each];
+    int from = ends[each];
+    int to = ends[each + 1];
     for (int index = StateSet.indexOf(hash, table); ; ) {
       long entry = (long) StateSet.ENTRIES.getAcquire(table, index);
       if (entry == 0) {
         if (claim(table, index, hash, from, to)) {
+          block.append(to - from, asleep[each]);
           return true;
         }
       } else if (set.matches(entry, hash, waiting, from, to)) {
@@ -134,7 +140,7 @@ public final class StateWriter {
         table, index, 0L, StateSet.entry(hash, block, block.used))) {
       return false;
     }
-    block.used += to - from;
+
     if (parent != null && (block.parents.isEmpty() || block.parents.getLast() != parent)) {
       block.parents.add(parent);
     }

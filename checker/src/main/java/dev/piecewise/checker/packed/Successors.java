@@ -32,6 +32,7 @@ public final class Successors {
   private final PackedView view;
   private final Arrivals arrivals;
   private final Crashes crashes;
+  private final Commuting commuting;
   private final State next = new State();
   private State state;
   private boolean merged;
@@ -43,6 +44,7 @@ public final class Successors {
     view = new PackedView(catalog, budget);
     arrivals = new Arrivals(catalog, rules, move);
     crashes = new Crashes(catalog, rules, budget, move, arrivals);
+    commuting = new Commuting(catalog, rules);
   }
 
   public PackedView view(State shown) {
@@ -183,6 +185,10 @@ public final class Successors {
       if (outcome.failure() != null) {
         throw outcome.failure();
       }
+      boolean redundant = commuting.isRedundant(state, outcome.footprint());
+      if (redundant && !crashes.arePossible()) {
+        continue;
+      }
       next.copyFrom(state);
       next.spent += budget.unit(cost);
       next.setSlot(outcome.after().home.slot, outcome.after().number);
@@ -198,7 +204,10 @@ public final class Successors {
         }
         apply(effects[at]);
       }
-      arrivals.offer(next, outcome.seen()[effects.length]);
+      if (!redundant) {
+        next.asleep = commuting.asleepAfter(outcome.footprint());
+        arrivals.offer(next, outcome.seen()[effects.length]);
+      }
     }
   }
 

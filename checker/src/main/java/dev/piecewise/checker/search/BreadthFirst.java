@@ -70,6 +70,7 @@ final class BreadthFirst {
     double reported = session.allowance.elapsedSeconds();
     for (List<Block> level = writers.getFirst().takeBlocks(); !level.isEmpty(); ) {
       expand(level, writers);
+      level.forEach(Block::wake);
       levels.add(level);
       level = writers.stream().flatMap(writer -> writer.takeBlocks().stream()).toList();
       if (session.allowance.elapsedSeconds() > reported + REPORT_EVERY_SECONDS) {

@@ -1,0 +1,67 @@
+package dev.piecewise.checker.packed;
+
+import dev.piecewise.checker.Bounds.Limit;
+
+/**
+ * Saves reaching one state by every order of steps that commute. No state is left out.
+ *
+ * <p>Say a state was first reached by a step {@code v} that nobody observes. A step {@code u} of a
+ * machine in a lower slot, to which {@code v} sent nothing, was possible before {@code v} too, and
+ * {@code v} is still possible after it. So {@code u} is not taken now. Of all the shortest ways
+ * into a state, the one whose last step has the highest slot is never skipped: skipping it would
+ * show a way with a higher one.
+ */
+final class Commuting {
+  /**
+   * What a step touches.
+   *
+   * @param bit its machine's slot as a bit, or 0 if it must never be skipped
+   * @param putsToSleep the slots whose steps may be skipped right after it
+   */
+  record Footprint(int bit, int putsToSleep, int localSends, int remoteSends) {
+    static Footprint of(int slot, Outcome.Effect[] effects, Observation seen) {
+      int lower = slot < Integer.SIZE ? (1 << slot) - 1 : -1;
+      int remote = 0;
+      for (Outcome.Effect effect : effects) {
+        if (effect.letter() == null) {
+          return new Footprint(0, 0, 0, 0);
+        }
+        lower &= ~bitOf(effect.target().slot);
+        remote += effect.letter().remote() ? 1 : 0;
+      }
+      return new Footprint(
+          bitOf(slot), seen.sightings.isEmpty() ? lower : 0, effects.length - remote, remote);
+    }
+
+    private static int bitOf(int slot) {
+      return slot < Integer.SIZE ? 1 << slot : 0;
+    }
+  }
+
+  private final Catalog catalog;
+  private final boolean enabled;
+  private final int mostInFlight;
+  private final int mostQueued;
+
+  Commuting(Catalog catalog, Rules rules) {
+    this.catalog = catalog;
+    // A constraint might stop the search between the two steps of the other order.
+    enabled = rules.reductions() && !rules.calm() && catalog.wiring.check.constraints().isEmpty();
+    mostInFlight = rules.bounds().most(Limit.IN_FLIGHT);
+    mostQueued = rules.bounds().most(Limit.QUEUED);
+  }
+
+  int asleepAfter(Footprint step) {
+    return enabled ? step.putsToSleep : 0;
+  }
+
+  /** In the other order one more message may be waiting, and that must fit the bounds too. */
+  boolean isRedundant(State state, Footprint step) {
+    if ((state.asleep & step.bit) == 0) {
+      return false;
+    }
+    int queued = state.localLetterCount(catalog);
+    return queued + step.localSends < mostQueued
+        && state.letterCount - queued + step.remoteSends < mostInFlight;
+  }
+}
