@@ -179,7 +179,11 @@ final class Election {
   }
 
   private void armTimer(Context context) {
-    var earliest = Duration.ofMillis(retryMillis);
-    context.setTimer(Reminder.Plain.TIMEOUT, earliest, earliest.multipliedBy(2));
+    if (mayStand()) {
+      var earliest = Duration.ofMillis(retryMillis);
+      context.setTimer(Reminder.Plain.TIMEOUT, earliest, earliest.multipliedBy(2));
+    } else {
+      context.cancel(Reminder.Plain.TIMEOUT);
+    }
   }
 }

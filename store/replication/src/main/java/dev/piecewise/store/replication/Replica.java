@@ -30,6 +30,11 @@ public final class Replica implements Machine<Object> {
     this.settings = settings;
   }
 
+  /** Until it has, it knows nothing, and the other accessors must not be called. */
+  public boolean hasStarted() {
+    return self != null;
+  }
+
   public ReplicaStatus status() {
     return new ReplicaStatus(
         self.node(),

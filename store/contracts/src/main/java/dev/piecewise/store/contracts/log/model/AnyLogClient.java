@@ -74,6 +74,11 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     return clients.values().stream().mapToLong(client -> client.applied).max().orElseThrow();
   }
 
+  /** How many nodes have crashed for good. */
+  public long gone() {
+    return clients.values().stream().filter(client -> client.gone).count();
+  }
+
   public boolean isGone(int node) {
     return clients.get(node).gone;
   }
@@ -82,7 +87,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   public boolean isServed() {
     return leaders() == 1
         && clients.values().stream()
-            .allMatch(each -> each.unapplied == 0 && each.unconfirmed == 0 && each.wanted == null);
+            .allMatch(each -> each.unapplied == 0 && each.unconfirmed == 0 && !awaitsChange(each));
   }
 
   @Override
@@ -144,27 +149,33 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
         });
   }
 
+  /** A change that names a node which is gone may wait for ever. */
+  private boolean awaitsChange(Client client) {
+    return client.wanted != null && client.wanted.stream().noneMatch(this::isGone);
+  }
+
   private void offerStart(int node, Client client, Actions actions) {
     for (long each = client.rolledBack ? 0 : client.saved; each <= client.saved; each++) {
       long position = each;
-      actions.will(node + " opens at " + position, context -> open(node, position, context));
+      actions.will(
+          "open after " + position + " at " + node, context -> open(node, position, context));
     }
   }
 
   private void offerCopy(int node, Client client, Actions actions) {
     long copied = clients.get(client.fetch.from()).applied;
     if (copied >= client.fetch.atLeast()) {
-      actions.will(node + " copies", context -> open(node, copied, context));
-      actions.may(node + " gives up", context -> open(node, client.applied, context));
+      actions.will("copy at " + node, context -> open(node, copied, context));
+      actions.may("give up copying at " + node, context -> open(node, client.applied, context));
     } else {
-      actions.will(node + " gives up", context -> open(node, client.applied, context));
+      actions.will("give up copying at " + node, context -> open(node, client.applied, context));
     }
   }
 
   private void offerSave(int node, Client client, Actions actions) {
     if (saves < demand.saves() && client.applied > client.saved) {
       actions.may(
-          node + " saves",
+          "save at " + node,
           context -> {
             saves++;
             client.saved = client.applied;
@@ -176,7 +187,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   private void offerRequests(int node, Client client, Actions actions) {
     if (proposals < demand.proposals()) {
       actions.may(
-          node + " proposes",
+          "propose at " + node,
           context -> {
             client.unapplied++;
             ask(node, new Log.Propose(client.reign, "c" + ++proposals), context);
@@ -184,7 +195,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     }
     if (confirms < demand.confirms()) {
       actions.may(
-          node + " confirms",
+          "confirm at " + node,
           context -> {
             client.unconfirmed = ++confirms;
             ask(node, new Log.Confirm(client.reign, confirms), context);
@@ -192,7 +203,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     }
     if (changes < demand.changes().size()) {
       actions.may(
-          node + " changes the members",
+          "change the members at " + node,
           context -> {
             client.wanted = demand.changes().get(changes++);
             ask(node, new Log.ChangeMembers(client.reign, client.wanted), context);

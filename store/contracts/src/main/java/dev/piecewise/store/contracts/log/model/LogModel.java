@@ -139,7 +139,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   @Override
   public void offer(Actions actions) {
     if (supported) {
-      actions.mishap("the leader is deposed", context -> supported = false);
+      actions.mishap("depose the leader", context -> supported = false);
     }
     for (int node : involved) {
       ModelReplica replica = replicas.get(node);
@@ -157,7 +157,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void offerApply(ModelReplica replica, Actions actions) {
-    String step = replica.node + " applies";
+    String step = "apply at " + replica.node;
     Consumer<ModelContext> apply = context -> apply(replica, context);
     if (replica.leading && replica.node != newest) {
       if (replica.applied < replica.reignEnd) {
@@ -181,7 +181,7 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   private void offerLead(ModelReplica replica, Actions actions) {
     if (!supported && replica.applied == committed.size()) {
-      String step = replica.node + " leads";
+      String step = "lead at " + replica.node;
       if (begun ? members.contains(replica.node) : members.getFirst() == replica.node) {
         actions.will(step, context -> takeOver(replica, context));
       } else {
@@ -189,7 +189,8 @@ public final class LogModel implements SharedModel<Log.Request> {
       }
     }
     if (begun) {
-      actions.mishap(replica.node + " leads too late", context -> announce(replica, context));
+      actions.mishap(
+          "announce a lost reign at " + replica.node, context -> announce(replica, context));
     }
   }
 
@@ -215,7 +216,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       offer(
           actions,
           replica.node == leader(),
-          replica.node + " confirms " + id,
+          "confirm " + id + " at " + replica.node,
           context -> {
             replica.confirmable.removeIf(each -> each <= id);
             tell(replica, new Log.Confirmed(replica.reigns, id), context);
@@ -225,7 +226,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       offer(
           actions,
           replica.node == leader(),
-          replica.node + " changes the members",
+          "change the members at " + replica.node,
           context -> changeMembers(replica, context));
     }
   }
@@ -246,7 +247,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       if (hint == replica.node || (hint == replica.hint && !replica.leading)) {
         continue;
       }
-      String step = replica.node + " follows " + (hint == NOBODY ? "nobody" : hint);
+      String step = "follow " + (hint == NOBODY ? "nobody" : hint) + " at " + replica.node;
       Consumer<ModelContext> follow =
           context -> {
             replica.follow(hint);
@@ -268,7 +269,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           continue;
         }
         var fetch = new Log.Fetch(from, position);
-        String step = replica.node + " fetches " + position + " from " + from;
+        String step = "fetch " + position + " from " + from + " at " + replica.node;
         Consumer<ModelContext> ask =
             context -> {
               replica.open = false;
