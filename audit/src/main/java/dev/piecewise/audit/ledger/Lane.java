@@ -42,6 +42,10 @@ final class Lane implements Pipeline.Listener<Try> {
   // Each has one fixed delay, so each stays in the order of its deadlines.
   private final Queue<Try> awaited = new ArrayDeque<>();
   private final Queue<Try> turnedAway = new ArrayDeque<>();
+
+  // Requests that wait for a connection with room. Their waits are running.
+  private final Queue<Request> unsentTransfers = new ArrayDeque<>();
+  private final Queue<Request> unsentReads = new ArrayDeque<>();
   private int open;
 
   Lane(
@@ -68,11 +72,13 @@ final class Lane implements Pipeline.Listener<Try> {
       while (arrivalNanos < endNanos.getAsLong() || open > 0) {
         long nowNanos = System.nanoTime();
         while (arrivalNanos <= nowNanos && arrivalNanos < endNanos.getAsLong()) {
-          offer(nextRequest(arrivalNanos), nowNanos);
+          offer(nextRequest(arrivalNanos));
           arrivalNanos += gapNanos();
         }
-        resend(awaited, nowNanos - SILENCE_NANOS, nowNanos);
-        resend(turnedAway, nowNanos - BACK_OFF_NANOS, nowNanos);
+        retry(awaited, nowNanos - SILENCE_NANOS);
+        retry(turnedAway, nowNanos - BACK_OFF_NANOS);
+        send(unsentTransfers, nowNanos);
+        send(unsentReads, nowNanos);
         routes.exchange(nowNanos);
         // A selector waits in whole milliseconds, which would blur both arrivals and waits.
         LockSupport.parkNanos(NAP_NANOS - (System.nanoTime() - nowNanos));
@@ -96,33 +102,43 @@ final class Lane implements Pipeline.Listener<Try> {
     return Request.transfer(number, Resp.encode(transfer.command()), intendedNanos, heat);
   }
 
-  private void offer(Request request, long nowNanos) {
+  private void offer(Request request) {
     if (++open > MOST_OPEN) {
       giveUp(request);
     } else {
-      send(request, nowNanos);
+      enqueue(request);
     }
   }
 
-  private void resend(Queue<Try> tries, long sentBeforeNanos, long nowNanos) {
+  private void retry(Queue<Try> tries, long sentBeforeNanos) {
     while (!tries.isEmpty() && tries.peek().sentNanos() <= sentBeforeNanos) {
       Try last = tries.remove();
-      if (!last.isLatest()) {
-        continue;
-      }
-      if (nowNanos - last.request().intendedNanos > PATIENCE_NANOS) {
-        giveUp(last.request());
-      } else {
-        send(last.request(), nowNanos);
+      if (last.isLatest()) {
+        enqueue(last.request());
       }
     }
   }
 
-  private void send(Request request, long nowNanos) {
-    var attempt = new Try(request, ++request.tries, nowNanos);
-    awaited.add(attempt);
-    if (routes.send(attempt) && attempt.count() > 1) {
-      waits.countResend(request);
+  private void enqueue(Request request) {
+    request.tries++;
+    (request.isRead() ? unsentReads : unsentTransfers).add(request);
+  }
+
+  private void send(Queue<Request> unsent, long nowNanos) {
+    for (; !unsent.isEmpty(); unsent.remove()) {
+      Request request = unsent.peek();
+      if (request.finished) {
+        continue;
+      }
+      var attempt = new Try(request, request.tries, nowNanos);
+      if (nowNanos - request.intendedNanos > PATIENCE_NANOS) {
+        giveUp(request);
+      } else if (routes.send(attempt)) {
+        awaited.add(attempt);
+        waits.countTry(request);
+      } else {
+        return;
+      }
     }
   }
 

@@ -15,7 +15,7 @@ final class Request {
   /** Which of the hottest accounts it touches, a bit for each. */
   final int heat;
 
-  /** How often it has been sent. Whatever was planned for an earlier try is void. */
+  /** How often it has been queued for sending. Whatever was planned for an earlier try is void. */
   int tries;
 
   int lastNode = -1;

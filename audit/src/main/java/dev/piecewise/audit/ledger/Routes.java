@@ -12,10 +12,14 @@ import java.util.List;
 
 /**
  * One lane's connections to every node. Nodes take turns, except that one which has fallen silent
- * is passed over, as a real client would. Reads have connections of their own, because a connection
- * runs transfers side by side but a read only after all that came before it.
+ * is passed over, as a real client would. Transfers are pipelined, since a connection runs them
+ * side by side. It must run a read after all that came before, so each read takes an idle
+ * connection from a pool, as independent clients would.
  */
 final class Routes implements Closeable {
+  private static final int TRANSFERS_IN_A_PIPELINE = 256;
+  private static final int READERS_PER_CONNECTION = 4;
+
   private final Selector selector = Selector.open();
   private final Pipeline.Listener<Try> listener;
   private final List<Node> nodes = new ArrayList<>();
@@ -28,8 +32,10 @@ final class Routes implements Closeable {
     for (InetSocketAddress address : addresses) {
       var node = new Node(nodes.size());
       for (int each = 0; each < connections; each++) {
-        node.forTransfers.add(new Pipeline<>(address, selector, node));
-        node.forReads.add(new Pipeline<>(address, selector, node));
+        node.forTransfers.add(new Pipeline<>(address, TRANSFERS_IN_A_PIPELINE, selector, node));
+      }
+      for (int each = 0; each < READERS_PER_CONNECTION * connections; each++) {
+        node.forReads.add(new Pipeline<>(address, 1, selector, node));
       }
       nodes.add(node);
       pipelines.addAll(node.forTransfers);
@@ -90,6 +96,9 @@ final class Routes implements Closeable {
         if (each.hasRoomFor(request.command)
             && (best == null || each.outstanding() < best.outstanding())) {
           best = each;
+          if (best.outstanding() == 0) {
+            break;
+          }
         }
       }
       if (best == null) {

@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param transfersPerSecond offered, not committed; reads come on top, at a quarter of this
  * @param warmUp offered and audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
- * @param connections from each lane to each node: this many for transfers, and as many for reads
+ * @param connections from each lane to each node: this many for transfers, and four times as many
+ *     for reads
  */
 public record Traffic(
     double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {

@@ -46,8 +46,8 @@ final class Waits {
     }
   }
 
-  void countResend(Request request) {
-    if (request.intendedNanos >= fromNanos) {
+  void countTry(Request request) {
+    if (request.tries > 1 && request.intendedNanos >= fromNanos) {
       resends++;
     }
   }

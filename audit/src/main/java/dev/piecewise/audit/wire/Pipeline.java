@@ -27,21 +27,23 @@ public final class Pipeline<T> {
     void cutOff(T request);
   }
 
-  private static final int MOST_OUTSTANDING = 256;
   private static final long REDIAL_NANOS = 50_000_000;
 
   private final InetSocketAddress node;
+  private final int depth;
   private final Selector selector;
   private final Listener<T> listener;
   private final Queue<T> outstanding = new ArrayDeque<>();
-  private final ByteBuffer unsent = ByteBuffer.allocateDirect(64 << 10);
+  private final ByteBuffer unsent = ByteBuffer.allocateDirect(32 << 10);
   private ByteBuffer received = ByteBuffer.allocate(16 << 10);
   private SocketChannel channel;
   private boolean connected;
   private long redialAtNanos = System.nanoTime();
 
-  public Pipeline(InetSocketAddress node, Selector selector, Listener<T> listener) {
+  /** At most {@code depth} commands await their replies at once. */
+  public Pipeline(InetSocketAddress node, int depth, Selector selector, Listener<T> listener) {
     this.node = node;
+    this.depth = depth;
     this.selector = selector;
     this.listener = listener;
   }
@@ -51,9 +53,7 @@ public final class Pipeline<T> {
   }
 
   public boolean hasRoomFor(byte[] command) {
-    return connected
-        && outstanding.size() < MOST_OUTSTANDING
-        && unsent.remaining() >= command.length;
+    return connected && outstanding.size() < depth && unsent.remaining() >= command.length;
   }
 
   /** Queues an encoded command for the next {@link #flush}. There must be room. */

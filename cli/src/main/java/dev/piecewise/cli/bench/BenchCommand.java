@@ -70,7 +70,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "From each load thread to each node, for transfers; as many again for reads.")
+      description =
+          "From each load thread to each node, for transfers; reads get four times as many.")
   private int connections = 8;
 
   @Option(names = "--json", description = "Prints one JSON document.")
