@@ -102,7 +102,7 @@ public final class Bounds {
   public String toString() {
     return Stream.of(Limit.values())
         .filter(limit -> most(limit) != UNLIMITED)
-        .map(limit -> limit + " <= " + most(limit))
+        .map(limit -> most(limit) == 0 ? "no " + limit : limit + " <= " + most(limit))
         .collect(Collectors.joining(", "));
   }
 }

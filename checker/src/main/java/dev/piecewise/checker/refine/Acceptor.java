@@ -207,7 +207,7 @@ public final class Acceptor {
         };
     return new Found(
         Violation.Kind.REFINEMENT,
-        real.subjectName() + " " + deed + " as its model " + model.subjectName() + " cannot",
+        real.subjectName() + " " + deed + " where " + model.subjectName() + " cannot",
         real.subjectName(),
         detail);
   }
