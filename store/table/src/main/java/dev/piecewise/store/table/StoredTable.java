@@ -16,8 +16,10 @@ import java.util.List;
  * of the log the table is therefore exact, and a copy needs no staging area, no frozen source, and
  * no clearing up after a crash.
  */
-final class StoredTable {
-  private static final Bytes POSITION_KEY = Table.END.concat(Bytes.of("position"));
+public final class StoredTable {
+  /** Holds the position, as a {@code Long}, beyond the reach of the client's keys. */
+  public static final Bytes POSITION_KEY = Table.END.concat(Bytes.of("position"));
+
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
 
   /** Values may be a megabyte each, and their sizes are unknown until they are read. */

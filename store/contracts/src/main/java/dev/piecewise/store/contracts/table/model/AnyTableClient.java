@@ -129,11 +129,11 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
 
   private Table.Request query(Tenure tenure, ModelContext step) {
     queries++;
-    tenure.openQueries++;
+    long id = ++tenure.openQueries;
     if (demand.varied() && step.chooseBoolean()) {
-      return new Table.Scan(tenure.reign, queries, step.choose(demand.keys()), Table.END, 2);
+      return new Table.Scan(tenure.reign, id, step.choose(demand.keys()), Table.END, 2);
     }
-    return new Table.Read(tenure.reign, queries, demand.keys());
+    return new Table.Read(tenure.reign, id, demand.keys());
   }
 
   private Table.Request confirm(Tenure tenure) {

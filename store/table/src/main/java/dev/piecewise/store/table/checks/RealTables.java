@@ -1,0 +1,37 @@
+package dev.piecewise.store.table.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.table.Copying;
+import dev.piecewise.store.table.TableReplica;
+import dev.piecewise.store.table.TableSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** The production table as a piece, with settings so small that short runs save and copy. */
+public final class RealTables {
+  private static final Duration ANY_TIME = Duration.ofSeconds(1);
+
+  private RealTables() {}
+
+  /** One row to a chunk, two tries for each, and a loan of one command. */
+  public static TableSettings tiny(int saveAfterCommands) {
+    return new TableSettings(saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, ANY_TIME, 1);
+  }
+
+  public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
+    Piece piece =
+        Piece.real("table")
+            .bind(_ -> new TableReplica(settings), Table.REPLICA, Log.CLIENT, Copying.PEER);
+    for (int node : nodes) {
+      piece = piece.start(Table.REPLICA.at(node, name));
+    }
+    return piece;
+  }
+
+  /** The replicas on a log, real or model, with only the table's own interface showing. */
+  public static Piece on(Piece log, String name, List<Integer> nodes, TableSettings settings) {
+    return replicas(name, nodes, settings).and(log).hide(Log.REPLICA, Log.CLIENT, Copying.PEER);
+  }
+}

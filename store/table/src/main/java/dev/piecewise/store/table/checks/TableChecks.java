@@ -1,0 +1,124 @@
+package dev.piecewise.store.table.checks;
+
+import static dev.piecewise.machine.Crash.EMPTY_DISK;
+import static dev.piecewise.machine.Crash.INTACT_DISK;
+import static dev.piecewise.machine.Crash.OLDER_DISK;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.log.model.LogModel;
+import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.table.model.AnyTableClient;
+import dev.piecewise.store.contracts.table.model.AnyTableClient.Demand;
+import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.Tables;
+import java.util.List;
+
+/**
+ * Real tables on the log's model, asked anything. The log's model survives any damage, so here every
+ * disk may be emptied or rolled back, not just one.
+ */
+public final class TableChecks implements Suite {
+  private static final String NAME = "0";
+  private static final List<Integer> TWO = List.of(0, 1);
+  private static final List<Integer> THREE = List.of(0, 1, 2);
+  private static final List<Bytes> ONE_KEY = List.of(Bytes.of("a"));
+  private static final List<Bytes> TWO_KEYS = List.of(Bytes.of("a"), Bytes.of("b"));
+  private static final List<Bytes> THREE_KEYS = List.of(Bytes.of("a"), Bytes.of("b"), Bytes.of("c"));
+  private static final Demand TWO_WRITES = new Demand(TWO_KEYS, 2, 0, 0, 0, false);
+  private static final Demand BUSY = new Demand(THREE_KEYS, 10, 10, 4, 2, true);
+
+  /** So many commands between syncs that there are none. */
+  private static final int NEVER = Integer.MAX_VALUE;
+
+  private static final Faults FAULTS = Faults.lossy().crashing(INTACT_DISK, EMPTY_DISK, OLDER_DISK);
+  private static final Bounds SMALL = Bounds.standard().mishaps(1).timers(0).inFlight(1).queued(2);
+  private static final Bounds LARGE =
+      Bounds.standard().crashes(4).damagedDisks(3).duplicates(4).mishaps(12);
+
+  @Override
+  public List<Check> checks() {
+    return List.of(
+        refinement("table.refines.leaders", THREE, new Demand(ONE_KEY, 1, 1, 1, 0, false), NEVER)
+            .reaches("two clients lead", TableChecks::twoClientsLead)
+            .search(Search.exhaustive(SMALL)),
+        refinement("table.refines.crash", THREE, new Demand(ONE_KEY, 2, 1, 0, 0, false), NEVER)
+            .reaches("another leads after a crash", TableChecks::anotherLeadsAfterACrash)
+            .search(Search.exhaustive(SMALL.mishaps(0).crashes(1).damagedDisks(1))),
+        refinement("table.refines.copies", TWO, new Demand(TWO_KEYS, 2, 1, 0, 0, false), 1)
+            .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
+            .reachesMark("table copied")
+            .search(Search.exhaustive(SMALL)),
+        refinement("table.refines.deep", THREE, new Demand(TWO_KEYS, 5, 8, 3, 2, true), 1)
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .reachesMark("table copied", "table copy given up")
+            .search(Search.deep(LARGE, 1_500, 250)),
+        safety("table.safety.crashed-copies", TWO, TWO_WRITES, 2)
+            .reachesMark("table copied")
+            .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
+        safety("table.safety.late-chunks", TWO, TWO_WRITES, 2)
+            .reachesMark("table copied", "table copy given up")
+            .search(Search.exhaustive(SMALL.duplicates(1).timers(2).inFlight(2))),
+        safety("table.safety.deep", THREE, BUSY, 2)
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
+            .reachesMark("table copied", "table copy given up")
+            .search(Search.deep(LARGE, 10_000, 400)),
+        progress("table.progress.copies", TWO, TWO_WRITES, 2)
+            .reachesMark("table copied")
+            .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
+        progress("table.progress.deep", THREE, BUSY, 2)
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .reachesMark("table copied")
+            .search(Search.deep(LARGE, 4_000, 300)),
+        Check.named("table.model-keeps-promises")
+            .of(Tables.promising(Tables.model(NAME, THREE, Contents.EMPTY), Contents.EMPTY))
+            .within(Tables.anyClient(NAME, THREE, new Demand(ONE_KEY, 2, 1, 1, 0, false)))
+            .faults(FAULTS)
+            .reaches("two clients lead", TableChecks::twoClientsLead)
+            .search(Search.exhaustive(SMALL.crashes(1))));
+  }
+
+  private static boolean twoClientsLead(View view) {
+    return view.only(AnyTableClient.class).leaders() == 2;
+  }
+
+  private static boolean anotherLeadsAfterACrash(View view) {
+    LogModel log = view.only(LogModel.class);
+    return view.crashes() > 0 && log.leader() > 0 && log.committed().size() == 2;
+  }
+
+  private static Check refinement(String name, List<Integer> nodes, Demand demand, int saveEvery) {
+    return asked(name, tables(nodes, saveEvery), nodes, demand)
+        .refines(Tables.model(NAME, nodes, Contents.EMPTY));
+  }
+
+  private static Check safety(String name, List<Integer> nodes, Demand demand, int saveEvery) {
+    return asked(name, Tables.promising(tables(nodes, saveEvery), Contents.EMPTY), nodes, demand)
+        .invariant("no row is behind its table's position", TableStates::noRowIsBehind);
+  }
+
+  private static Check progress(String name, List<Integer> nodes, Demand demand, int saveEvery) {
+    return asked(name, tables(nodes, saveEvery), nodes, demand)
+        .finishes(
+            "a leader has all its answers, and every replica has saved the whole log",
+            view -> view.only(AnyTableClient.class).isServed() && TableStates.allAreSaved(view));
+  }
+
+  private static Check asked(String name, Piece tables, List<Integer> nodes, Demand demand) {
+    return Check.named(name)
+        .of(tables)
+        .within(Tables.anyClient(NAME, nodes, demand))
+        .faults(FAULTS);
+  }
+
+  private static Piece tables(List<Integer> nodes, int saveEvery) {
+    return RealTables.on(Logs.model(NAME, nodes), NAME, nodes, RealTables.tiny(saveEvery));
+  }
+}
