@@ -17,7 +17,8 @@ public final class RealTables {
 
   /** One row to a chunk, two tries for each, and a loan of one command. */
   public static TableSettings tiny(int saveAfterCommands) {
-    return new TableSettings(saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, ANY_TIME, 1);
+    return new TableSettings(
+        saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, ANY_TIME, 1);
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
@@ -30,8 +31,8 @@ public final class RealTables {
     return piece;
   }
 
-  /** The replicas on a log, real or model, with only the table's own interface showing. */
-  public static Piece on(Piece log, String name, List<Integer> nodes, TableSettings settings) {
-    return replicas(name, nodes, settings).and(log).hide(Log.REPLICA, Log.CLIENT, Copying.PEER);
+  /** Replicas on a log, real or model, with only the table's own interface showing. */
+  public static Piece stacked(Piece replicas, Piece log) {
+    return replicas.and(log).hide(Log.REPLICA, Log.CLIENT, Copying.PEER);
   }
 }

@@ -21,8 +21,8 @@ import dev.piecewise.store.contracts.table.model.Tables;
 import java.util.List;
 
 /**
- * Real tables on the log's model, asked anything. The log's model survives any damage, so here every
- * disk may be emptied or rolled back, not just one.
+ * Real tables on the log's model, asked anything. The log's model survives any damage, so here
+ * every disk may be emptied or rolled back, not just one.
  */
 public final class TableChecks implements Suite {
   private static final String NAME = "0";
@@ -30,7 +30,8 @@ public final class TableChecks implements Suite {
   private static final List<Integer> THREE = List.of(0, 1, 2);
   private static final List<Bytes> ONE_KEY = List.of(Bytes.of("a"));
   private static final List<Bytes> TWO_KEYS = List.of(Bytes.of("a"), Bytes.of("b"));
-  private static final List<Bytes> THREE_KEYS = List.of(Bytes.of("a"), Bytes.of("b"), Bytes.of("c"));
+  private static final List<Bytes> THREE_KEYS =
+      List.of(Bytes.of("a"), Bytes.of("b"), Bytes.of("c"));
   private static final Demand TWO_WRITES = new Demand(TWO_KEYS, 2, 0, 0, 0, false);
   private static final Demand BUSY = new Demand(THREE_KEYS, 10, 10, 4, 2, true);
 
@@ -100,7 +101,10 @@ public final class TableChecks implements Suite {
   }
 
   private static Check safety(String name, List<Integer> nodes, Demand demand, int saveEvery) {
-    return asked(name, Tables.promising(tables(nodes, saveEvery), Contents.EMPTY), nodes, demand)
+    Piece watched = replicas(nodes, saveEvery).watchedBy("claims to have saved", SavedClaims::new);
+    Piece tables = RealTables.stacked(watched, Logs.model(NAME, nodes));
+    return asked(name, Tables.promising(tables, Contents.EMPTY), nodes, demand)
+        .invariant("the log hears only of durable positions", SavedClaims::areTrue)
         .invariant("no row is behind its table's position", TableStates::noRowIsBehind);
   }
 
@@ -119,6 +123,10 @@ public final class TableChecks implements Suite {
   }
 
   private static Piece tables(List<Integer> nodes, int saveEvery) {
-    return RealTables.on(Logs.model(NAME, nodes), NAME, nodes, RealTables.tiny(saveEvery));
+    return RealTables.stacked(replicas(nodes, saveEvery), Logs.model(NAME, nodes));
+  }
+
+  private static Piece replicas(List<Integer> nodes, int saveEvery) {
+    return RealTables.replicas(NAME, nodes, RealTables.tiny(saveEvery));
   }
 }

@@ -56,14 +56,20 @@ public final class TableStates {
             .allMatch(table -> table.status().saved() == log.committed().size());
   }
 
+  static int position(Map<Bytes, Object> disk) {
+    return Math.toIntExact((Long) disk.getOrDefault(StoredTable.POSITION_KEY, 0L));
+  }
+
   private static boolean any(View view, Predicate<Replica> condition) {
     for (LogModel log : view.all(LogModel.class)) {
       List<Batch> batches = log.committed().stream().map(Batch.class::cast).toList();
       for (int node : log.nodes()) {
         Map<Bytes, Object> disk = view.disk(Table.REPLICA.at(node, log.name()));
-        int position = (int) (long) disk.getOrDefault(StoredTable.POSITION_KEY, 0L);
+        int position = position(disk);
         var rows = new TreeMap<>(disk).headMap(Table.END);
-        var replica = new Replica(rows, batches.subList(0, position), batches.subList(position, batches.size()));
+        var replica =
+            new Replica(
+                rows, batches.subList(0, position), batches.subList(position, batches.size()));
         if (condition.test(replica)) {
           return true;
         }
