@@ -36,10 +36,13 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 20_000;
 
+  /** How long a node may take to report its costs. */
+  private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
+
   @Spec private CommandSpec spec;
 
   @Option(names = "--rate", paramLabel = "N", description = "Transfers offered each second.")
-  private double rate = 10_000;
+  private int rate = 10_000;
 
   @Option(
       names = "--time",
@@ -82,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    int lanes = (int) Math.ceil(rate / TRANSFERS_PER_SECOND_FOR_A_LANE);
+    int lanes = Math.ceilDiv(rate, TRANSFERS_PER_SECOND_FOR_A_LANE);
     Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections));
     BenchReport report;
     if (target.isGiven()) {
@@ -127,10 +130,10 @@ public final class BenchCommand implements Callable<Integer> {
     Costs costs;
     try (Load load = ledger.offer(traffic)) {
       load.awaitWarmUp();
-      Survey before = Survey.of(config);
+      Survey before = Survey.of(config, OVERLOADED_NODE);
       progress("Measuring for %d s...".formatted(time.toSeconds()));
       figures = load.await();
-      costs = Costs.between(before, Survey.of(config), figures.committed());
+      costs = Costs.between(before, Survey.of(config, OVERLOADED_NODE), figures.committed());
     }
 
     progress("Auditing...");

@@ -8,7 +8,7 @@ class FolderOption {
   @Option(
       names = "--dir",
       paramLabel = "D",
-      description = "A local cluster's folder. Default: .piecewise/cluster, beside the launcher.")
+      description = "A local cluster's folder; .piecewise/cluster if none is named.")
   Path dir;
 
   ClusterFolder folder() {

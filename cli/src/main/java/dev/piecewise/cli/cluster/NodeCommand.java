@@ -5,7 +5,6 @@ import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.StoreNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +28,11 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--id", required = true, description = "This node's place in the list, from 0.")
+  @Option(
+      names = "--id",
+      paramLabel = "K",
+      required = true,
+      description = "This node's place in the list, from 0.")
   private int id;
 
   @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
@@ -37,9 +40,6 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
-
-  @Option(names = "--pid-file", paramLabel = "FILE", description = "Where to write the process id.")
-  private Path pidFile;
 
   @ArgGroup(multiplicity = "1")
   private Description description;
@@ -100,12 +100,7 @@ public final class NodeCommand implements Callable<Integer> {
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
-    StoreNode node = StoreNode.open(config, id, data);
-    if (pidFile != null) {
-      // Only now: a second process on this folder has been refused, and must not hide the first.
-      Files.writeString(pidFile, ProcessHandle.current().pid() + "\n");
-    }
-    node.serve();
+    StoreNode.start(config, id, data);
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
     Thread.currentThread().join();

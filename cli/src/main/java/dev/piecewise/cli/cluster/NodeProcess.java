@@ -20,7 +20,7 @@ record NodeProcess(ClusterFolder folder, int id) {
   Optional<ProcessHandle> find() {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(folder.pidFile(id)).strip()))
-          .filter(process -> hasArgument(process, folder.data(id)));
+          .filter(process -> isNodeUsing(process, folder.data(id)));
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();
     }
@@ -30,14 +30,13 @@ record NodeProcess(ClusterFolder folder, int id) {
   static List<ProcessHandle> childrenIn(ClusterFolder folder) {
     return ProcessHandle.current()
         .children()
-        .filter(process -> hasArgument(process, folder.configFile()))
+        .filter(process -> isNodeUsing(process, folder.configFile()))
         .toList();
   }
 
-  private static boolean hasArgument(ProcessHandle process, Path path) {
-    return process.info().arguments().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(path.toString()::equals);
+  private static boolean isNodeUsing(ProcessHandle process, Path path) {
+    List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+    return arguments.containsAll(List.of(Piecewise.class.getName(), path.toString()));
   }
 
   /** Starts a process that outlives this one, and that acts as if it had so many processors. */
@@ -52,7 +51,7 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.addAll(List.of(Piecewise.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
-    command.addAll(List.of("--pid-file", folder.pidFile(id).toString()));
+
     var builder =
         new ProcessBuilder(command)
             .directory(folder.path().toFile())
@@ -61,6 +60,7 @@ record NodeProcess(ClusterFolder folder, int id) {
     // Not an argument: only the first 4 KiB of those can be read back.
     builder.environment().put("CLASSPATH", classPath());
     Process process = builder.start();
+    Files.writeString(folder.pidFile(id), process.pid() + "\n");
     process.getOutputStream().close();
     return process;
   }

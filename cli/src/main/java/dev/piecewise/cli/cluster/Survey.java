@@ -31,18 +31,22 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
 
   /** Learns from one node who the others are. */
   static ClusterConfig configAt(Address node) {
-    return ask(node, "CONFIG", ClusterConfig.class)
+    return ask(node, "CONFIG", ClusterConfig.class, SILENCE)
         .orElseThrow(() -> new Exit(Exit.FAILED, "no Piecewise node answers at " + node + "."));
   }
 
-  /** Asks all nodes at once. A stranger at a node's address counts as silence. */
   public static Survey of(ClusterConfig config) {
+    return of(config, SILENCE);
+  }
+
+  /** Asks all nodes at once. A stranger at a node's address counts as silence. */
+  public static Survey of(ClusterConfig config, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (ClusterConfig.Member member : config.nodes()) {
         threads.execute(
             () ->
-                ask(member.client(), "NODE", NodeReport.class)
+                ask(member.client(), "NODE", NodeReport.class, patience)
                     .filter(report -> report.identity().equals(config.identity()))
                     .ifPresent(report -> reports.put(report.id(), report)));
       }
@@ -50,8 +54,9 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
     return new Survey(config, reports);
   }
 
-  private static <T> Optional<T> ask(Address node, String question, Class<T> answer) {
-    try (var client = new Client(node.resolve(), SILENCE)) {
+  private static <T> Optional<T> ask(
+      Address node, String question, Class<T> answer, Duration patience) {
+    try (var client = new Client(node.resolve(), patience)) {
       return client.call("PIECEWISE", question) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.read(json, answer))
           : Optional.empty();

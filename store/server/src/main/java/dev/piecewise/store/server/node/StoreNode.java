@@ -41,7 +41,7 @@ public final class StoreNode implements AutoCloseable {
    */
   public static void found(ClusterConfig config, int id, Path folder) {
     requireEmpty(folder);
-    try (var founder = open(config, id, folder)) {
+    try (var founder = new StoreNode(config, id, folder)) {
       for (ShardMap.Owner shard : founder.wiring.shards()) {
         founder.node.prepare(
             Log.REPLICA.at(id, shard.name()), Replication.foundingRows(shard.nodes()));
@@ -49,13 +49,19 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  /** Locks the folder and recovers whatever it holds, which may be nothing. */
-  public static StoreNode open(ClusterConfig config, int id, Path folder) {
-    return new StoreNode(config, id, folder);
+  /** Recovers whatever the folder holds, which may be nothing, and serves until closed. */
+  public static StoreNode start(ClusterConfig config, int id, Path folder) {
+    var started = new StoreNode(config, id, folder);
+    try {
+      started.serve();
+      return started;
+    } catch (StartRefused refusal) {
+      started.close();
+      throw refusal;
+    }
   }
 
-  /** Starts the machines, and then lets clients in. */
-  public void serve() {
+  private void serve() {
     node.start(wiring.machines());
     Address address = config.node(node.id()).client();
     var admin = new Admin(config, folder, node, wiring.shards());
