@@ -15,7 +15,8 @@ public record Audit(Local after, Frozen frozen, Reaction reaction) {
     Reaction reaction =
         Activation.run(wiring, home, local, withCopy(input, Frozen::thaw), choices, true);
     var audit = new Audit(local, local.freeze(wiring, home), reaction);
-    if (!audit.repeats(wiring, home, before, input, choices, Frozen::thawBackwards)) {
+    if (wiring.wantsSecondRun()
+        && !audit.repeats(wiring, home, before, input, choices, Frozen::thawBackwards)) {
       boolean order = audit.repeats(wiring, home, before, input, choices, Frozen::thaw);
       throw new Found(
           Kind.NONDETERMINISM,
@@ -50,6 +51,6 @@ public record Audit(Local after, Frozen frozen, Reaction reaction) {
   }
 
   private static Input withCopy(Input input, Function<Frozen, Object> thaw) {
-    return (Input) thaw.apply(Frozen.of(input));
+    return input.machine() != null ? input : (Input) thaw.apply(Frozen.of(input));
   }
 }

@@ -16,12 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
  * A closed composition made ready to run: who owns each address, and who sees what. Thread-safe.
  */
 public final class Wiring {
+  private static final int SECOND_RUNS_WHEN_EXPLAINING = 5_000;
+
   public final Check check;
   public final Composition composition;
 
@@ -37,6 +40,7 @@ public final class Wiring {
   public final List<Input.CrashNode> crashes = new ArrayList<>();
 
   private final Scope subject;
+  private final AtomicInteger secondRunsLeft = new AtomicInteger(SECOND_RUNS_WHEN_EXPLAINING);
   private final Map<Ref<?>, Route> routes = new ConcurrentHashMap<>();
   private final List<Route> homes = new CopyOnWriteArrayList<>();
   private final List<Map<Interface<?>, Integer>> seenBy = new ArrayList<>();
@@ -82,6 +86,11 @@ public final class Wiring {
                     .faults()
                     .kinds()
                     .forEach(kind -> crashes.add(new Input.CrashNode(node, kind))));
+  }
+
+  /** A model that only explains is tested for determinism in its first steps, and as a stand-in. */
+  boolean wantsSecondRun() {
+    return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
   }
 
   public String nameOf(int part) {

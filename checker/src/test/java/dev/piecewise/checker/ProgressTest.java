@@ -1,0 +1,117 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.ALICE;
+import static dev.piecewise.checker.Fixtures.BOB;
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.between;
+import static dev.piecewise.checker.Fixtures.violationOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.machine.Context;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProgressTest {
+  /** Asks Bob until he says yes, and if it is persistent also whenever a timer fires. */
+  static final class Asker extends Idle {
+    private final boolean persistent;
+    boolean answered;
+
+    Asker(boolean persistent) {
+      this.persistent = persistent;
+    }
+
+    @Override
+    public void start(Context context) {
+      remind("ask", context);
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      context.send(BOB.at(1), "well?");
+      if (persistent && !answered) {
+        context.setTimer("ask", Duration.ofSeconds(1));
+      }
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      answered |= message.equals("yes");
+      if (!answered) {
+        context.send(BOB.at(1), "well?");
+      }
+    }
+  }
+
+  /** Says yes after some refusals. It counts them only if asked to. */
+  static final class Answerer extends Idle {
+    private final int step;
+    private int refusalsLeft;
+
+    Answerer(int refusals, int step) {
+      refusalsLeft = refusals;
+      this.step = step;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      context.send(ALICE.at(0), refusalsLeft == 0 ? "yes" : "no");
+      refusalsLeft -= refusalsLeft == 0 ? 0 : step;
+    }
+  }
+
+  private static Check asking(boolean persistent, int refusals, int step) {
+    return between(() -> new Asker(persistent), () -> new Answerer(refusals, step))
+        .search(Search.exhaustive(Bounds.standard().timers(2)))
+        .finishes("the question is answered", view -> view.only(Asker.class).answered);
+  }
+
+  @Test
+  void aLostMessageThatIsNeverResentIsADeadlock() {
+    assertThat(violationOf(asking(false, 0, 1).faults(Faults.lossy())).detail())
+        .startsWith("Deadlock");
+  }
+
+  @Test
+  void resendingCuresItEvenWhenTheBudgetForTimersIsSpent() {
+    assertThat(asking(true, 0, 1).faults(Faults.lossy()).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  @Test
+  void sendingMessagesForEverIsALivelock() {
+    for (boolean persistent : List.of(false, true)) {
+      Violation violation = violationOf(asking(persistent, 1, 0));
+      assertThat(violation.headline()).isEqualTo("progress: the question is answered");
+      assertThat(violation.detail()).contains("All that still happens");
+    }
+  }
+
+  @Test
+  void workThatTakesLongerThanAnyWalkIsNotAHang() {
+    Check slow = asking(false, 20_000, 1).search(Search.deep(Bounds.standard(), 1, 10));
+    assertThat(slow.run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
+  }
+
+  @Test
+  void whatCannotBeDecidedIsInconclusive() {
+    Check endless = asking(false, 1, -1).search(Search.deep(Bounds.standard(), 1, 10));
+    Result result = endless.run(OPTIONS);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(endless.replay(result.trace().orElseThrow()).outcome())
+        .isEqualTo(Replay.Outcome.UNDECIDED);
+  }
+
+  @Test
+  void aCheckFailsIfItNeverGetsWhereItSaid() {
+    Result result =
+        asking(false, 0, 1)
+            .reaches("a crash", view -> view.crashes() > 0)
+            .reachesMark("rare")
+            .run(OPTIONS);
+    assertThat(result.violation().orElseThrow().headline())
+        .isEqualTo("unreached: never reaches a crash, rare");
+  }
+}
