@@ -36,7 +36,7 @@ final class Lane implements Pipeline.Listener<Try> {
   private final Outcomes outcomes;
   private final Waits waits;
   private final RandomGenerator random;
-  private final double meanGapNanos;
+  private final Traffic traffic;
   private final Routes routes;
 
   // Each has one fixed delay, so each stays in the order of its deadlines.
@@ -60,20 +60,19 @@ final class Lane implements Pipeline.Listener<Try> {
     this.outcomes = outcomes;
     this.waits = waits;
     this.random = random;
-    double perSecond = traffic.transfersPerSecond() * (1 + Traffic.READS_PER_TRANSFER);
-    this.meanGapNanos = 1e9 * traffic.lanes() / perSecond;
+    this.traffic = traffic;
     this.routes = new Routes(cluster.nodes(), traffic.connections(), this);
   }
 
   /** Offers load from the start to the end, which may move, and waits for the last answers. */
   void run(long startNanos, LongSupplier endNanos) throws IOException {
     try (routes) {
-      long arrivalNanos = startNanos + gapNanos();
+      long arrivalNanos = startNanos + gapNanos(0);
       while (arrivalNanos < endNanos.getAsLong() || open > 0) {
         long nowNanos = System.nanoTime();
         while (arrivalNanos <= nowNanos && arrivalNanos < endNanos.getAsLong()) {
           offer(nextRequest(arrivalNanos));
-          arrivalNanos += gapNanos();
+          arrivalNanos += gapNanos(arrivalNanos - startNanos);
         }
         retry(awaited, nowNanos - SILENCE_NANOS);
         retry(turnedAway, nowNanos - BACK_OFF_NANOS);
@@ -86,8 +85,9 @@ final class Lane implements Pipeline.Listener<Try> {
     }
   }
 
-  private long gapNanos() {
-    return Math.round(random.nextExponential() * meanGapNanos);
+  private long gapNanos(long elapsedNanos) {
+    return Math.round(
+        1e9 * random.nextExponential() / traffic.requestsPerSecondAfter(elapsedNanos));
   }
 
   private Request nextRequest(long intendedNanos) {

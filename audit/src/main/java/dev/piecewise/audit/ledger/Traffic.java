@@ -6,7 +6,7 @@ import java.time.Duration;
  * How much load to offer, and for how long.
  *
  * @param transfersPerSecond offered, not committed; reads come on top, at a quarter of this
- * @param warmUp offered and audited like the rest, but left out of the figures
+ * @param warmUp audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
  * @param connections from each lane to each node: this many for transfers, and four times as many
  *     for reads
@@ -15,6 +15,9 @@ public record Traffic(
     double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {
   static final double READS_PER_TRANSFER = 0.25;
 
+  private static final double FIRST_SHARE = 0.02;
+  private static final double RAMP_OF_WARM_UP = 0.8;
+
   public Traffic {
     if (!(transfersPerSecond > 0) || !measured.isPositive() || lanes < 1 || connections < 1) {
       throw new IllegalArgumentException("rate, time, lanes and connections must be above zero");
@@ -22,6 +25,17 @@ public record Traffic(
     if (warmUp.isNegative()) {
       throw new IllegalArgumentException("the warm-up cannot be negative");
     }
+  }
+
+  /**
+   * Transfers and reads, for one lane. The rate climbs through most of the warm-up: at full rate, a
+   * JVM that is still interpreting would leave a backlog for the measured part.
+   */
+  double requestsPerSecondAfter(long elapsedNanos) {
+    double rampNanos = RAMP_OF_WARM_UP * (double) warmUp.toNanos();
+    double share =
+        elapsedNanos >= rampNanos ? 1 : Math.max(FIRST_SHARE, (double) elapsedNanos / rampNanos);
+    return share * transfersPerSecond * (1 + READS_PER_TRANSFER) / lanes;
   }
 
   /** A small load with no warm-up, as a background for faults. */

@@ -54,8 +54,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up",
       paramLabel = "T",
-      description = "Load before that, not measured.",
-      defaultValue = "20s")
+      description = "Rising load before that, not measured.",
+      defaultValue = "30s")
   private Duration warmUp;
 
   @Option(names = "--accounts", paramLabel = "N", description = "Accounts, all of them stored.")

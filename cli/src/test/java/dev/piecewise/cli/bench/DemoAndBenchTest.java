@@ -77,7 +77,9 @@ class DemoAndBenchTest {
       assertThat(report.get("committed_per_second").asDouble()).isBetween(350.0, 600.0);
       assertThat(report.at("/figures/reads/p99_ms").asDouble()).isPositive();
       assertThat(report.at("/costs/cpu_micros_per_commit").asDouble()).isPositive();
-      assertThat(report.at("/audit/transfers").asLong()).isGreaterThan(1_300);
+      assertThat(report.at("/audit/transfers").asLong())
+          .as("the warm-up is audited too")
+          .isGreaterThan(report.at("/figures/transfers/count").asLong());
 
       String node = "127.0.0.1:" + cluster.port(1);
       assertThat(Verb.run("bench", "--connect", node, brief, "--reuse").succeeds().out())
