@@ -1,0 +1,87 @@
+package dev.piecewise.store.replication.checks;
+
+import static dev.piecewise.machine.Crash.EMPTY_DISK;
+import static dev.piecewise.machine.Crash.INTACT_DISK;
+import static dev.piecewise.machine.Crash.OLDER_DISK;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
+import dev.piecewise.store.replication.ReplicationSettings.Batching;
+import dev.piecewise.store.replication.ReplicationSettings.Retention;
+import java.util.List;
+
+/** Long random runs, with many commands, terms and crashes. */
+final class DeepChecks {
+  private static final Crash[] RESTARTS = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
+  private static final Bounds STORMY =
+      Bounds.standard().crashes(4).damagedDisks(3).duplicates(4).timers(60);
+
+  private static final Group THREE = Group.ofThree(new Demand(5, 3, 3));
+
+  /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
+  private static final Group UNBATCHED =
+      Group.ofThree(new Demand(4, 0, 0))
+          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2)));
+
+  private static final Group BUSY =
+      Group.ofThree(new Demand(60, 10, 10))
+          .with(
+              Replicas.TINY
+                  .with(new Batching(1, Integer.MAX_VALUE, 40))
+                  .with(new Retention(2, 256, 1024)));
+
+  /** Replaces the leader, then two members at once, then shrinks. */
+  private static final Group MOVING =
+      Group.ofThree(new Demand(3, 2, 2, List.of(List.of(3, 1, 2), List.of(4, 0, 3), List.of(0, 4))))
+          .withSpares(3, 4);
+
+  private static final Group FIVE =
+      new Group(List.of(0, 1, 2, 3, 4), List.of(), Replicas.TINY, new Demand(4, 2, 2));
+
+  private DeepChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        stormy(THREE.safety("deep", RESTARTS))
+            .reachesMark("snapshot installed", "entries overwritten", "lead handed over")
+            .search(Search.deep(STORMY, 4_000, 600)),
+        UNBATCHED
+            .safety("duelling-leaders")
+            .reaches("two reigns at once", States::hasTwoReigns)
+            .reachesMark("entries overwritten")
+            .search(onceFounded(STORMY.crashes(0).damagedDisks(0), 4_000, 400)),
+        stormy(BUSY.safety("busy", RESTARTS))
+            .reaches("50 messages in flight", view -> view.inFlight() >= 50)
+            .search(onceFounded(STORMY, 500, 1_500)),
+        moving(MOVING.safety("moving", RESTARTS)).search(onceFounded(STORMY, 2_000, 800)),
+        stormy(FIVE.safety("five", RESTARTS)).search(onceFounded(STORMY, 1_000, 600)),
+        stormy(THREE.refinement("deep", RESTARTS))
+            .reaches("two reigns at once", States::hasTwoReigns)
+            .reachesMark("snapshot installed")
+            .search(onceFounded(STORMY, 3_000, 400)),
+        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)),
+        stormy(THREE.progress("deep", Crash.values()))
+            .reachesMark("snapshot installed", "leader cut off")
+            .search(onceFounded(STORMY, 3_000, 300)),
+        moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 1_500, 500)));
+  }
+
+  private static Check moving(Check check) {
+    return stormy(check)
+        .reaches("a joint membership", States::isChangingMembers)
+        .reachesMark("members changed");
+  }
+
+  private static Check stormy(Check check) {
+    return check
+        .reaches("three crashes", view -> view.crashes() >= 3)
+        .reaches("another leader", States::hasAnotherLeader);
+  }
+
+  private static Search onceFounded(Bounds bounds, long runs, int stepsEach) {
+    return Group.onceFounded(Search.deep(bounds, runs, stepsEach));
+  }
+}

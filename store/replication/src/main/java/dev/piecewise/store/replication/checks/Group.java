@@ -1,0 +1,70 @@
+package dev.piecewise.store.replication.checks;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
+import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.replication.ReplicationSettings;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Real replicas with any client, and the three kinds of check that are made of them. */
+record Group(
+    List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
+  private static final String NAME = "";
+
+  static Group ofThree(Demand demand) {
+    return new Group(List.of(0, 1, 2), List.of(), Replicas.TINY, demand);
+  }
+
+  /** Begins a search where the first leader reigns, with all of its budgets unspent. */
+  static Search onceFounded(Search search) {
+    Search founding = Search.deep(Bounds.standard().timers(0), 10_000, 300);
+    return search.from("the log is founded", States::isFounded, founding, 1);
+  }
+
+  Group withSpares(Integer... nodes) {
+    return new Group(members, List.of(nodes), settings, demand);
+  }
+
+  Group with(ReplicationSettings other) {
+    return new Group(members, spares, other, demand);
+  }
+
+  Check safety(String name, Crash... crashes) {
+    Piece system = Logs.promising(replicas()).and(clients());
+    return Invariants.addTo(named("safety." + name, crashes).of(system));
+  }
+
+  Check refinement(String name, Crash... crashes) {
+    return named("refines-log." + name, crashes)
+        .of(replicas())
+        .refines(Logs.model(NAME, members, spares))
+        .within(clients());
+  }
+
+  Check progress(String name, Crash... crashes) {
+    return named("progress." + name, crashes)
+        .of(replicas().and(clients()))
+        .finishes("a leader serves, and all have caught up", States::isSettledOrExcused);
+  }
+
+  private static Check named(String name, Crash... crashes) {
+    return Check.named("replication." + name)
+        .faults(Faults.lossy().crashing(crashes))
+        .damageOnlyWhen("the last damaged disk is repaired", Repairs::areDone);
+  }
+
+  private Piece replicas() {
+    return Replicas.real(NAME, members, spares, settings);
+  }
+
+  private Piece clients() {
+    List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).toList();
+    return Logs.anyClient(NAME, nodes, demand).watchedBy("repairs", Repairs::new);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.piecewise.store.replication.checks;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Suite;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Replication is safe, refines the log model and makes progress, with any client, on a lossy
+ * network, through every kind of crash.
+ */
+public final class ReplicationChecks implements Suite {
+  @Override
+  public List<Check> checks() {
+    return Stream.concat(DeepChecks.all().stream(), ExhaustiveChecks.all().stream()).toList();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.piecewise.store.replication.checks;
+
+import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.log.model.AnyLogClient;
+import dev.piecewise.store.replication.Membership;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The states that searches start from, must reach, or must be able to end in. */
+final class States {
+  private States() {}
+
+  /** The first leader reigns, all is quiet, and the clients have their whole budget left. */
+  static boolean isFounded(View view) {
+    return view.inFlight() == 0
+        && client(view).asked() == 0
+        && statuses(view).stream().noneMatch(each -> each.term() > 1 || each.fetching())
+        && isSettled(view);
+  }
+
+  static boolean hasAnotherLeader(View view) {
+    return any(view, each -> each.leading() && each.node() != 0);
+  }
+
+  static boolean hasTwoReigns(View view) {
+    return client(view).leaders() > 1;
+  }
+
+  static boolean isChangingMembers(View view) {
+    return any(view, each -> each.members().isChanging());
+  }
+
+  /**
+   * The log has done all that it was asked to, or else has an excuse: two nodes are gone for good,
+   * or one is and those that are left are not a trusted majority.
+   */
+  static boolean isSettledOrExcused(View view) {
+    return isSettled(view) || client(view).gone() > 1 || lacksQuorum(view);
+  }
+
+  /** One leader has served its client, and every running member is trusted and has caught up. */
+  static boolean isSettled(View view) {
+    AnyLogClient client = client(view);
+    ReplicaStatus leader =
+        statuses(view).stream().filter(ReplicaStatus::leading).findFirst().orElse(null);
+    if (leader == null || !client.isServed() || leader.members().isChanging()) {
+      return false;
+    }
+    Predicate<ReplicaStatus> caughtUp =
+        each ->
+            each.trusted()
+                && each.leader() == leader.node()
+                && each.commitIndex() == leader.lastIndex()
+                && client.applied(each.node()) == client.highestApplied();
+    return leader.members().voters().stream()
+        .allMatch(
+            node ->
+                client.isGone(node)
+                    || any(view, each -> each.node() == node && caughtUp.test(each)));
+  }
+
+  static boolean any(View view, Predicate<ReplicaStatus> holds) {
+    return statuses(view).stream().anyMatch(holds);
+  }
+
+  static List<Replica> replicas(View view) {
+    return view.all(Replica.class).stream().filter(Replica::hasStarted).toList();
+  }
+
+  private static boolean lacksQuorum(View view) {
+    AnyLogClient client = client(view);
+    Predicate<Membership> stalled =
+        members ->
+            !members.voters().isEmpty()
+                && !members.isQuorum(
+                    node -> !client.isGone(node),
+                    node -> any(view, each -> each.node() == node && each.trusted()));
+    return any(view, each -> stalled.test(each.members()));
+  }
+
+  private static List<ReplicaStatus> statuses(View view) {
+    return replicas(view).stream().map(Replica::status).toList();
+  }
+
+  private static AnyLogClient client(View view) {
+    return view.only(AnyLogClient.class);
+  }
+}
