@@ -12,9 +12,10 @@ import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ import java.util.zip.CRC32C;
 final class Catalog {
   record Entry(Class<?> type, int number, Shape shape) {}
 
-  private final Map<Class<?>, Entry> byType = new HashMap<>();
+  private final IdentityHashMap<Class<?>, Entry> byType = new IdentityHashMap<>();
   private final IntObjectMap<Entry> byNumber = new IntObjectHashMap<>();
   private final Set<Class<?>> expanded = new HashSet<>();
   private final SortedSet<String> facts = new TreeSet<>();
@@ -44,7 +45,7 @@ final class Catalog {
     add(Ref.class, references);
     shapeOf(Envelope.class);
     for (Interface<?> face : interfaces) {
-      references.register(face, numberOf(face.name()));
+      references.register(face);
       facts.add("interface " + face.name());
       shapeOf(face.messages());
     }
@@ -133,6 +134,7 @@ final class Catalog {
     var shape = new RecordShape(type);
     add(type, shape);
     facts.add(type.getName());
+    var parts = new ArrayList<Shape>();
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
       RecordComponent component = components[i];
@@ -143,7 +145,7 @@ final class Catalog {
         throw new IllegalArgumentException(
             "%s, in %s.%s".formatted(e.getMessage(), type.getName(), component.getName()), e);
       }
-      shape.define(i, part);
+      parts.add(part);
       // An int and an Integer differ in what their absence means.
       String spelling =
           component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
@@ -151,6 +153,7 @@ final class Catalog {
           "%s %d %s: %s"
               .formatted(type.getName(), Shape.FIRST_FIELD + i, component.getName(), spelling));
     }
+    shape.define(parts);
     return shape;
   }
 
@@ -165,7 +168,7 @@ final class Catalog {
   }
 
   private void add(Class<?> type, Shape shape) {
-    var entry = new Entry(type, numberOf(type.getName()), shape);
+    var entry = new Entry(type, numberOf(type), shape);
     Entry other = byNumber.put(entry.number(), entry);
     if (other != null) {
       throw new IllegalArgumentException(type + " and " + other.type() + " clash: rename one");
@@ -173,9 +176,9 @@ final class Catalog {
     byType.put(type, entry);
   }
 
-  private static int numberOf(String name) {
+  private static int numberOf(Class<?> type) {
     var checksum = new CRC32C();
-    checksum.update(name.getBytes(StandardCharsets.UTF_8));
+    checksum.update(type.getName().getBytes(StandardCharsets.UTF_8));
     return (int) checksum.getValue();
   }
 }

@@ -1,5 +1,8 @@
 package dev.piecewise.runtime.codec;
 
+import static java.lang.invoke.MethodHandles.dropArguments;
+import static java.lang.invoke.MethodHandles.filterArguments;
+import static java.lang.invoke.MethodHandles.foldArguments;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.google.protobuf.CodedInputStream;
@@ -8,54 +11,65 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
 
-/** A record: a field for each component that is not zero or null. */
+/**
+ * A record: a field for each component that is not zero or null, in order.
+ *
+ * <p>Its {@link Fields} are joined into one method handle for writing and one for reading. The JIT
+ * compiler makes of each what a code generator would have written, with no boxing and no dispatch.
+ */
 final class RecordShape implements Shape {
   private final Class<?> type;
-  private final MethodHandle constructor;
-  private final MethodHandle[] getters;
-  private final Object[] absent;
-  private final Shape[] shapes;
+  private final RecordComponent[] components;
+
+  /** From (out, record) to nothing. */
+  private MethodHandle writer;
+
+  /** From (in, depth) to the record. */
+  private MethodHandle reader;
 
   RecordShape(Class<?> type) {
     this.type = type;
-    RecordComponent[] components = type.getRecordComponents();
-    int count = components.length;
-    getters = new MethodHandle[count];
-    absent = new Object[count];
-    shapes = new Shape[count];
-    var types = new Class<?>[count];
+    this.components = type.getRecordComponents();
+  }
+
+  /** Takes its components' shapes. Comes after construction, since it may be among them. */
+  void define(List<Shape> shapes) {
     try {
-      for (int i = 0; i < count; i++) {
-        types[i] = components[i].getType();
-        absent[i] = Array.get(Array.newInstance(types[i], 1), 0);
-        Field field = type.getDeclaredField(components[i].getName());
-        field.setAccessible(true);
-        getters[i] =
-            MethodHandles.lookup()
-                .unreflectGetter(field)
-                .asType(methodType(Object.class, Object.class));
+      writer = MethodHandles.empty(methodType(void.class, CodedOutputStream.class, Object.class));
+      reader = dropArguments(constructor(), shapes.size(), CodedInputStream.class, int.class);
+      // What is folded in last runs first.
+      for (int i = shapes.size() - 1; i >= 0; i--) {
+        Class<?> part = components[i].getType();
+        MethodHandle write = Fields.writer(FIRST_FIELD + i, part, shapes.get(i));
+        writer = foldArguments(writer, filterArguments(write, 1, getter(components[i])));
+        reader = foldArguments(reader, i, Fields.reader(FIRST_FIELD + i, part, shapes.get(i)));
       }
-      Constructor<?> canonical = type.getDeclaredConstructor(types);
-      canonical.setAccessible(true);
-      constructor =
-          MethodHandles.lookup()
-              .unreflectConstructor(canonical)
-              .asFixedArity()
-              .asSpreader(Object[].class, count)
-              .asType(methodType(Object.class, Object[].class));
+      reader = reader.asType(reader.type().changeReturnType(Object.class));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot look inside " + type, e);
     }
   }
 
-  /** Comes after construction, since a record may contain its own type. */
-  void define(int component, Shape shape) {
-    shapes[component] = shape;
+  private MethodHandle constructor() throws ReflectiveOperationException {
+    Constructor<?> canonical =
+        type.getDeclaredConstructor(
+            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    canonical.setAccessible(true);
+    return MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
+  }
+
+  private MethodHandle getter(RecordComponent component) throws ReflectiveOperationException {
+    Field field = type.getDeclaredField(component.getName());
+    field.setAccessible(true);
+    return MethodHandles.lookup()
+        .unreflectGetter(field)
+        .asType(methodType(component.getType(), Object.class));
   }
 
   @Override
@@ -65,43 +79,36 @@ final class RecordShape implements Shape {
 
   @Override
   public void write(CodedOutputStream out, Object value) throws IOException {
-    for (int i = 0; i < shapes.length; i++) {
-      Object part = component(value, i);
-      if (part != null && (absent[i] == null || !absent[i].equals(part))) {
-        Shape.writeField(out, FIRST_FIELD + i, shapes[i], part);
-      }
+    try {
+      writer.invokeExact(out, value);
+    } catch (IOException | RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new AssertionError("no writer throws this", e);
     }
   }
 
   @Override
   public Object read(CodedInputStream in, int depth) throws IOException {
-    Object[] parts = absent.clone();
-    for (int tag = in.readTag(); !Shape.isEnd(tag); tag = in.readTag()) {
-      int i = WireFormat.getTagFieldNumber(tag) - FIRST_FIELD;
-      if (i >= 0 && i < shapes.length) {
-        parts[i] = Shape.readField(in, tag, shapes[i], depth);
-      } else {
-        in.skipField(tag);
-      }
-    }
-    return construct(parts);
-  }
-
-  private Object component(Object value, int index) {
+    in.readTag();
+    Object value;
     try {
-      return (Object) getters[index].invokeExact(value);
-    } catch (Throwable e) {
-      throw new IllegalArgumentException(value.getClass() + " is not a " + type, e);
-    }
-  }
-
-  private Object construct(Object[] parts) {
-    try {
-      return (Object) constructor.invokeExact(parts);
-    } catch (VirtualMachineError e) {
+      value = (Object) reader.invokeExact(in, depth);
+    } catch (IOException | MalformedValue | VirtualMachineError e) {
       throw e;
     } catch (Throwable e) {
       throw new MalformedValue(type.getName() + " refuses its components", e);
+    }
+    skipNewerFields(in);
+    return value;
+  }
+
+  private void skipNewerFields(CodedInputStream in) throws IOException {
+    for (int tag = in.getLastTag(); !Shape.isEnd(tag); tag = in.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) < FIRST_FIELD + components.length) {
+        throw new MalformedValue(type.getName() + " has a field out of place");
+      }
+      in.skipField(tag);
     }
   }
 }

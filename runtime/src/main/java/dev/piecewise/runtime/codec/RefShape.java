@@ -11,8 +11,6 @@ import dev.piecewise.machine.Ref;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
 
 /** An address: the number of a registered interface, a node and a name. */
 final class RefShape implements Shape {
@@ -20,15 +18,18 @@ final class RefShape implements Shape {
   private static final int NODE_FIELD = FIRST_FIELD + 1;
   private static final int NAME_FIELD = FIRST_FIELD + 2;
 
-  private final Map<Interface<?>, Integer> numbers = new HashMap<>();
   private final IntObjectMap<Interface<?>> faces = new IntObjectHashMap<>();
 
-  void register(Interface<?> face, int number) {
-    Interface<?> other = faces.put(number, face);
+  void register(Interface<?> face) {
+    Interface<?> other = faces.put(numberOf(face), face);
     if (other != null && !other.equals(face)) {
       throw new IllegalArgumentException(face + " and " + other + " clash: rename one");
     }
-    numbers.put(face, number);
+  }
+
+  /** A string's hash is fixed by its specification, and is remembered. */
+  private static int numberOf(Interface<?> face) {
+    return face.name().hashCode();
   }
 
   @Override
@@ -39,8 +40,8 @@ final class RefShape implements Shape {
   @Override
   public void write(CodedOutputStream out, Object value) throws IOException {
     Ref<?> ref = (Ref<?>) value;
-    Integer number = numbers.get(ref.face());
-    if (number == null) {
+    int number = numberOf(ref.face());
+    if (!ref.face().equals(faces.get(number))) {
       throw new IllegalArgumentException("the codec was not given the interface of " + ref);
     }
     out.writeFixed32(FACE_FIELD, number);

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
@@ -15,6 +16,7 @@ import org.rocksdb.WriteOptions;
 /** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
 final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int SORTED_RUNS = 8;
   private static final int MEMTABLES = 3;
   private static final int CACHE_SHARD_BITS = 3;
 
@@ -52,7 +54,12 @@ final class RocksOptions implements AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setLevelCompactionDynamicLevelBytes(true)
+            // Syncs make many small files, and levelled compaction would rewrite a whole level for
+            // every few of them.
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+            // Small runs go on being merged while a large merge takes its time.
+            .setMaxBackgroundJobs(3)
             // Spinning for another writer takes the core from a machine that could use it.
             .setEnableWriteThreadAdaptiveYield(false)
             // Writing files out gradually keeps them from stalling the shared log's syncs.
