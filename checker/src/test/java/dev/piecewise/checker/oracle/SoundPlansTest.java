@@ -1,0 +1,73 @@
+package dev.piecewise.checker.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.oracle.naive.Enumerator;
+import dev.piecewise.checker.oracle.systems.Argument;
+import dev.piecewise.checker.oracle.systems.Argument.Flaw;
+import dev.piecewise.checker.oracle.systems.Scenario;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The checker judges generated plans, and the naive enumerator judges their wholes. */
+class SoundPlansTest {
+  private static final String PASSED = "passed";
+  private static final String PASSED_IN_A_CIRCLE = "passed in a circle";
+  private static final String CAUGHT = "failed, as the whole does";
+
+  @TempDir Path traces;
+
+  @Test
+  void aPassingPlanNeverHasAFailingWhole() {
+    Trials trials = Trials.run("plans", 1_500, this::judge);
+
+    assertThat(trials.count(PASSED)).isGreaterThan(60);
+    assertThat(trials.count(PASSED_IN_A_CIRCLE)).isGreaterThan(100);
+    assertThat(trials.count(CAUGHT)).isGreaterThan(200);
+    for (Flaw flaw : Flaw.values()) {
+      assertThat(trials.count("refused " + flaw)).as("%s", flaw).isGreaterThanOrEqualTo(flaw == Flaw.NONE ? 0 : 20);
+    }
+  }
+
+  private String judge(long seed) {
+    Argument argument = Argument.draw(seed);
+    Plan plan = plan(argument);
+    Optional<String> refusal = refusal(plan);
+    assertThat(refusal.isPresent()).as("refusal %s of %s", refusal, argument).isEqualTo(argument.flaw() != Flaw.NONE);
+    if (refusal.isPresent()) {
+      return "refused " + argument.flaw();
+    }
+    boolean wholeFails = Enumerator.judge(argument.whole()).fails();
+    Options options = Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
+    if (!plan.checks().stream().allMatch(check -> check.run(options).verdict().passed())) {
+      return wholeFails ? CAUGHT : "failed, though the whole holds";
+    }
+    assertThat(wholeFails).as("the whole fails in %s", argument).isFalse();
+    return argument.circular() ? PASSED_IN_A_CIRCLE : PASSED;
+  }
+
+  private static Plan plan(Argument argument) {
+    Plan plan = Plan.named("generated").about(argument.whole().parts().stream().map(Translation::piece).toArray(Piece[]::new));
+    for (Scenario obligation : argument.obligations()) {
+      Search search = Search.exhaustive(Translation.bounds(obligation.weather()));
+      plan = plan.by(Translation.check("obligation-" + plan.checks().size(), obligation, search));
+    }
+    return plan;
+  }
+
+  private static Optional<String> refusal(Plan plan) {
+    try {
+      plan.verify();
+      return Optional.empty();
+    } catch (CompositionError e) {
+      return Optional.of(e.getMessage());
+    }
+  }
+}
