@@ -50,7 +50,14 @@ class SameVerdictsTest {
 
   @Test
   void onProgress() {
-    Trials trials = Trials.run("progress", 1_000, seed -> compare(seed, hardestProgress(seed)));
+    Trials trials = Trials.run("progress", 1_000, seed -> {
+      Scenario scenario = hardestProgress(seed);
+      // The checker lists all states before it looks for stuck ones, so they must be few.
+      Enumerator.judge(Scenario.of(scenario.parts(), scenario.weather()));
+      // It may or may not come across a stuck state that lies beyond the bounds.
+      boolean beyond = !Enumerator.judge(scenario).fails() && Enumerator.judge(scenario.in(scenario.weather().calmed())).fails();
+      return beyond ? "stuck only beyond the bounds" : compare(seed, scenario);
+    });
 
     assertThat(trials.count(HOLDS)).isGreaterThan(150);
     assertThat(trials.count("PROGRESS")).isGreaterThan(300);
@@ -66,7 +73,10 @@ class SameVerdictsTest {
               Check exhaustive = Translation.exhaustive(scenario);
               assertThat(reached(scenario, exhaustive, options(seed).reductions(false))).as("unreduced states of %s", scenario).isEqualTo(expected);
               assertThat(reached(scenario, exhaustive, options(seed))).as("states of %s", scenario).isEqualTo(expected);
+              // A random run learns that a step exceeds a bound only by taking it.
+              if (!scenario.weather().refusesSteps()) {
               assertThat(reached(scenario, Translation.deep(scenario), options(seed))).as("sampled states of %s", scenario).isSubsetOf(expected);
+              }
               return expected.size() > 5 ? "many" : "few";
             });
 

@@ -10,7 +10,7 @@ import dev.piecewise.checker.oracle.systems.Weather;
 import dev.piecewise.machine.Ref;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +50,7 @@ final class Explainer {
     if (shown.isEmpty()) {
       return before;
     }
-    var seen = new HashSet<Attempt>();
+    var seen = new LinkedHashSet<Attempt>();
     var open = new ArrayDeque<Attempt>();
     before.forEach(explanation -> open.add(new Attempt(explanation, 0)));
     while (!open.isEmpty()) {
@@ -73,7 +73,7 @@ final class Explainer {
         extend(attempt.matched(), names, next, rest).ifPresent(open::add);
       }
     }
-    return seen.stream().filter(attempt -> attempt.matched() == shown.size()).map(Attempt::explanation).collect(Collectors.toSet());
+    return seen.stream().filter(attempt -> attempt.matched() == shown.size()).map(Attempt::explanation).collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private Moves moves(Step realStep) {

@@ -107,7 +107,7 @@ final class Moves {
   private void deliver(Cause cause, World world, Delivered message) {
     Ref<?> machine = cast.machineAt(message.to());
     Running running = world.machines().get(machine);
-    if (running == null || world.goneNodes().contains(message.to().node())) {
+    if (running == null) {
       steps.add(new Step(cause, List.of(message), world, false));
     } else if (running.started()) {
       Ref<?> self = cast.isShared(machine) ? message.to() : machine;

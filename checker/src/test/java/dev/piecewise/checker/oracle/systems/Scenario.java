@@ -32,6 +32,10 @@ public record Scenario(
     return new Scenario(parts, weather, watch, Optional.of(abstraction), forbidden, finish);
   }
 
+  public Scenario in(Weather other) {
+    return new Scenario(parts, other, watch, model, forbidden, finish);
+  }
+
   private Scenario avoiding(Goal goal) {
     return new Scenario(parts, weather, watch, model, Optional.of(goal), finish);
   }

@@ -35,6 +35,16 @@ public record Weather(
     return new Weather(network, crashKinds, crashingNodes, crashes, damagedDisks, duplicates, timers, mishaps, remote, local);
   }
 
+  /** Without the bounds that a calm continuation ignores. */
+  public Weather calmed() {
+    return new Weather(network, crashKinds, crashingNodes, crashes, damagedDisks, duplicates, UNLIMITED, mishaps, UNLIMITED, UNLIMITED);
+  }
+
+  /** Whether a step can be refused for the messages that it leaves waiting. */
+  public boolean refusesSteps() {
+    return queued != UNLIMITED || (inFlight != UNLIMITED && network != Network.LOSSY);
+  }
+
   /** With no bound but that on crashes, which is what a plan's claim needs. */
   public Weather unrationed() {
     return new Weather(network, crashKinds, crashingNodes, crashes, crashes, 0, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);

@@ -1,0 +1,161 @@
+package dev.piecewise.checker.traps;
+
+import static dev.piecewise.checker.Violation.Kind.ASSERTION;
+import static dev.piecewise.checker.Violation.Kind.COMPOSITION;
+import static dev.piecewise.checker.Violation.Kind.EXCEPTION;
+import static dev.piecewise.checker.Violation.Kind.INVARIANT;
+import static dev.piecewise.checker.Violation.Kind.MONITOR;
+import static dev.piecewise.checker.Violation.Kind.NONDETERMINISM;
+import static dev.piecewise.checker.Violation.Kind.PROGRESS;
+import static dev.piecewise.checker.Violation.Kind.REFINEMENT;
+import static dev.piecewise.checker.Violation.Kind.UNREACHED;
+import static dev.piecewise.checker.traps.Toy.A;
+import static dev.piecewise.checker.traps.Toy.B;
+import static dev.piecewise.checker.traps.Toy.C;
+import static dev.piecewise.checker.traps.Toy.START;
+import static dev.piecewise.checker.traps.Toy.model;
+import static dev.piecewise.checker.traps.Toy.real;
+import static dev.piecewise.checker.traps.Toy.says;
+import static dev.piecewise.checker.traps.Toy.saysLater;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.traps.Toy.Reaction;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Traps 2, 3, 4 and 9: a model that means one thing when it is refined and another when used. */
+class ModelTrapsTest extends Trap {
+  private static final Piece ASKER = model("asker", B.at(1), Map.of(START, says(A.at(0), "ask")));
+
+  private static Check answering(Reaction actual, Reaction modelled) {
+    return check(real("server", A.at(0), Map.of("ask", actual))).refines(model("server model", A.at(0), Map.of("ask", modelled))).within(ASKER);
+  }
+
+  @Test
+  void anInputThatTheModelRejectsIsBlamedOnItsSender() {
+    Reaction rejects = (_, _) -> Require.ofSender(false, "nobody asks");
+
+    Result result = assertBreaks(answering(says(B.at(1)), rejects), ASSERTION);
+
+    assertThat(result.violation().orElseThrow().blames()).isEqualTo("asker");
+  }
+
+  @Test
+  void anInputIsNotExcusedByAnotherModelStateThatTakesIt() {
+    Reaction mayReject = (_, context) -> Require.ofSender(context.chooseBoolean(), "nobody asks");
+
+    assertBreaks(answering(says(B.at(1)), mayReject), ASSERTION);
+  }
+
+  @Test
+  void aModelCannotKeepAnInputAwayByStopping() {
+    Piece deaf = model("deaf", A.at(0), Map.of(START, (_, context) -> context.stop()));
+
+    assertBreaks(answering(says(B.at(1), "answer"), says(B.at(1))).refines(deaf), REFINEMENT);
+  }
+
+  @Test
+  void twoPiecesCannotOwnOneAddress() {
+    assertThatThrownBy(() -> real("one", A.at(0), Map.of()).and(real("two", A.at(0), Map.of())))
+        .isInstanceOf(CompositionError.class)
+        .hasMessageContaining("bound by both");
+  }
+
+  @Test
+  void aSiblingThatMaySendTheSameMessageIsNoExcuse() {
+    Map<String, Reaction> loud = Map.of(START, says(B.at(2), "word"));
+    Piece neighbours = model("loud sibling", A.at(1), loud).and(model("listener", B.at(2), Map.of()));
+    Piece quiet = model("quiet", A.at(0), Map.of());
+
+    assertBreaks(check(real("loud", A.at(0), loud)).refines(quiet).within(neighbours), REFINEMENT);
+    assertHolds(check(real("quiet", A.at(0), Map.of())).refines(quiet).within(neighbours));
+  }
+
+  @Test
+  void onALocalLinkTheSenderCountsSinceItDecidesTheOrder() {
+    for (int node : List.of(0, 1)) {
+      Map<String, Reaction> speaks = Map.of(START, says(B.at(node), "word"));
+      Check check =
+          check(real("front", A.at(0), Map.of()).and(real("helper", C.at(0), speaks)).hide(C))
+              .refines(model("front model", A.at(0), speaks))
+              .within(model("listener", B.at(node), Map.of()));
+      if (node == 0) {
+        assertBreaks(check, REFINEMENT);
+      } else {
+        assertHolds(check);
+      }
+    }
+  }
+
+  @Test
+  void outputsMustComeInTheOrderOfTheModel() {
+    assertBreaks(answering(says(B.at(1), "two", "one"), says(B.at(1), "one", "two")), REFINEMENT);
+  }
+
+  @Test
+  void aRealStepMayJoinModelStepsButNotSplitOne() {
+    Reaction together = says(B.at(1), "one", "two");
+    Reaction apart = saysLater(B.at(1), "one", "two");
+
+    assertHolds(answering(together, apart));
+    assertBreaks(answering(apart, together), REFINEMENT);
+  }
+
+  @Test
+  void aCrashCutsAModelsStepInBothOfItsRoles() {
+    Check refined = answering(says(B.at(1), "one", "two"), says(B.at(1), "one", "two"));
+    Check used =
+        check(refined.model().orElseThrow().and(ASKER))
+            .finishes("both or neither", view -> view.inFlight() == 0 && heard(view, B.at(1)).size() != 1);
+
+    assertHolds(crashingOnce(refined, 0, Crash.FOR_GOOD));
+    assertBreaks(crashingOnce(used, 0, Crash.FOR_GOOD), PROGRESS);
+  }
+
+  @Test
+  void aMonitorSeesOnlyWhatWasNotHiddenBeforeIt() {
+    Piece gossip = real("gossip", C.at(0), Map.of(START, says(C.at(0), "secret")));
+
+    assertBreaks(check(gossip.watchedBy("silence", () -> new Forbids("secret")).hide(C)), MONITOR);
+    assertHolds(check(gossip.hide(C).watchedBy("silence", () -> new Forbids("secret"))));
+  }
+
+  @Test
+  void aPromiseAboutHiddenMessagesCannotBeCheckedOnAModel() {
+    Piece open = real("front", A.at(0), Map.of(START, says(C.at(0), "secret"))).and(real("back", C.at(0), Map.of()));
+    Piece mute = model("mute", A.at(0), Map.of());
+    Check refined = check(open.hide(C)).refines(mute);
+    Check used = check(mute.watchedBy("silence", () -> new Forbids("secret")));
+    assertHolds(refined);
+    assertHolds(used);
+
+    assertRefused(Plan.named("plan").about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C)).by(refined, used), "monitor \"silence\"");
+  }
+
+  @Test
+  void nobodyOutsideCanSendToAHiddenInterface() {
+    Piece intruder = real("intruder", B.at(1), Map.of(START, says(C.at(0), "boo")));
+
+    assertBreaks(check(real("private", C.at(0), Map.of()).hide(C).and(intruder)), COMPOSITION);
+  }
+}
