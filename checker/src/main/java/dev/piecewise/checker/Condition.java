@@ -8,6 +8,8 @@ public record Condition(String name, Predicate<View> predicate) {
   public boolean holds(View view) {
     try {
       return predicate.test(view);
+    } catch (CompositionError misuse) {
+      throw misuse;
     } catch (RuntimeException | AssertionError e) {
       throw Found.thrown(e, "the predicate \"" + name + "\"", "the check");
     }

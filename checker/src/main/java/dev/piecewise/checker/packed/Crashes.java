@@ -105,12 +105,14 @@ final class Crashes {
   }
 
   private void chooseRemains(int index, int slot, Observation seen) {
-    if (slot == before.slotCount) {
+    // An empty address is left alone, unless its machine has stopped and starts again at boot.
+    int roots = catalog.wiring.roots.size();
+    if (slot == Math.max(before.slotCount, roots)) {
       offer(seen);
       return;
     }
-    LocalState local = catalog.localState(slot, before.slots[slot]);
-    if (local.number == 0 || !local.home.isOn(all.get(index).node())) {
+    LocalState local = catalog.localState(slot, before.slot(slot));
+    if ((local.number == 0 && slot >= roots) || !local.home.isOn(all.get(index).node())) {
       chooseRemains(index, slot + 1, seen);
       return;
     }

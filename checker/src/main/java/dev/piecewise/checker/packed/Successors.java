@@ -41,7 +41,7 @@ public final class Successors {
     this.catalog = catalog;
     this.rules = rules;
     budget = new Budget(rules.bounds());
-    view = new PackedView(catalog, budget);
+    view = new PackedView(catalog, rules, budget);
     arrivals = new Arrivals(catalog, rules, move);
     crashes = new Crashes(catalog, rules, budget, move, arrivals);
     commuting = new Commuting(catalog, rules);
@@ -197,7 +197,7 @@ public final class Successors {
       }
       Outcome.Effect[] effects = outcome.effects();
       for (int at = 0; at < effects.length; at++) {
-        if (crashes.arePossible() && (effects[at].worthCutting() || !rules.reductions())) {
+        if (crashes.arePossible() && (effects[at].worthCutting() || !mayCrashAfter(effects))) {
           move.cut = at;
           crashes.of(effects[at].node(), next, outcome.seen()[at]);
           move.cut = Step.WHOLE;
@@ -209,6 +209,12 @@ public final class Successors {
         arrivals.offer(next, outcome.seen()[effects.length]);
       }
     }
+  }
+
+  /** Whether a crash after a whole handler can take the place of one inside it. */
+  private boolean mayCrashAfter(Outcome.Effect[] effects) {
+    return rules.reductions()
+        && state.localLetterCount(catalog) + effects.length <= rules.bounds().most(Limit.QUEUED);
   }
 
   private void apply(Outcome.Effect effect) {

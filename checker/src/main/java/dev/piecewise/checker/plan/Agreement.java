@@ -58,7 +58,8 @@ final class Agreement {
 
   /**
    * Each monitor of the whole must be in some check, watching the same pieces or their stand-ins,
-   * and seeing there everything that it sees in the whole.
+   * and seeing there everything that it sees in the whole. At any size, only its name can be
+   * compared.
    */
   static void requireMonitorsChecked(
       Plan plan,
@@ -75,7 +76,11 @@ final class Agreement {
             .collect(Collectors.toSet());
     plan.whole().stream()
         .flatMap(posts)
-        .filter(post -> !checked.contains(post))
+        .filter(
+            post ->
+                plan.anySize() == null
+                    ? !checked.contains(post)
+                    : checked.stream().map(Post::name).noneMatch(post.name::equals))
         .findFirst()
         .ifPresent(
             post -> {

@@ -58,9 +58,7 @@ public final class Argument {
     plan.checks().forEach(this::requireModelsAsDischarged);
     requireEveryPieceChecked();
     Agreement.requireSameFaults(plan);
-    if (exact) {
-      Agreement.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
-    }
+    Agreement.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
     return describe();
   }
 
@@ -226,6 +224,9 @@ public final class Argument {
               + check.faults()
               + "; "
               + check.describe(check.search().bounds()));
+    }
+    if (plan.checks().stream().anyMatch(check -> !check.finishes().isEmpty())) {
+      text.add("Progress does not compose: it is claimed of the checks, and not of the whole.");
     }
     return text.toString();
   }

@@ -37,12 +37,18 @@ final class BreadthFirst {
   private final StateSet seen;
   private final Map<Bytes, History> starts = new HashMap<>();
   private final List<List<Block>> levels = new ArrayList<>();
+  private volatile boolean misled;
 
-  BreadthFirst(Session session, Catalog catalog, Bounds bounds) {
+  BreadthFirst(Session session, Catalog catalog, Bounds bounds, boolean reductions) {
     this.session = session;
     this.catalog = catalog;
-    rules = Rules.searching(session.check, bounds, session.options.reductions());
+    rules = Rules.searching(session.check, bounds, reductions);
     seen = new StateSet(session.crew, session.options);
+  }
+
+  /** Whether an invariant looked at something that a reduction assumes nobody looks at. */
+  boolean hasMisled() {
+    return misled;
   }
 
   long states() {
@@ -136,6 +142,9 @@ final class BreadthFirst {
     private boolean visit() {
       PackedView view = successors.view(state);
       view.requireInvariants();
+      if (view.hasMisled()) {
+        misled = true;
+      }
       session.coverage.visit(view);
       Condition bound = view.firstFalse(session.check.constraints());
       if (bound == null) {

@@ -99,8 +99,12 @@ public final class Checker {
     var catalog = new Catalog(session.wiring, session.coverage);
     for (Bounds bounds : target.rising()) {
       session.coverage.forgetCuts();
-      pass = new BreadthFirst(session, catalog, bounds);
+      pass = new BreadthFirst(session, catalog, bounds, options.reductions());
       pass.run(starts);
+      if (pass.hasMisled()) {
+        pass = new BreadthFirst(session, catalog, bounds, false);
+        pass.run(starts);
+      }
       check.finishes().forEach(done -> new EveryStateFinishes(session, catalog, pass, done).run());
       caveat =
           String.format(

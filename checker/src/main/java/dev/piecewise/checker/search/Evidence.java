@@ -7,6 +7,7 @@ import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.Found;
 import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
@@ -104,18 +105,21 @@ record Evidence(Violation violation, Path file) {
     int safe =
         violation.kind() == Violation.Kind.HANG ? Math.max(0, steps.size() - 1) : steps.size();
     World world = null;
+    String name = null;
     try {
       world = session.newWorld(true);
       for (Step step : steps.subList(0, safe)) {
-        if (!world.possible().contains(step.input())) {
+        List<Input> possible = world.possible();
+        if (!possible.contains(step.input())) {
           break;
         }
+        name = Trace.Entry.nameOf(step.input(), possible);
         world.take(step);
-        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()));
+        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()).named(name));
       }
     } catch (Counterexample | GaveUp _) {
       if (world != null) {
-        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()));
+        entries.add(Trace.Entry.of(world.history().last(), world.lastReaction()).named(name));
       }
     }
     steps

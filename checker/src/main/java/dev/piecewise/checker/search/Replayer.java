@@ -59,7 +59,8 @@ public final class Replayer {
       List<Input> possible = world.possible();
       Input input =
           possible.stream()
-              .filter(each -> Trace.Entry.of(new Step(each), null).input().equals(entry.input()))
+              .filter(each -> entry.input().startsWith(Trace.Entry.nameOf(each, List.of())))
+              .filter(each -> Trace.Entry.nameOf(each, possible).equals(entry.input()))
               .findFirst()
               .orElse(null);
       if (input == null) {
@@ -86,7 +87,8 @@ public final class Replayer {
     try {
       world.take(new Step(input, entry.choices(), entry.cut()));
     } finally {
-      Trace.Entry now = Trace.Entry.of(world.history().last(), world.lastReaction());
+      Trace.Entry now =
+          Trace.Entry.of(world.history().last(), world.lastReaction()).named(entry.input());
       if (!now.equals(entry)) {
         diverge("it now goes like this:\n" + now.text(step).stripTrailing());
       }

@@ -159,6 +159,13 @@ public final class Activation implements ModelContext, Disk {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // Renaming keeps an interface's messages.
+  public <M> Ref<M> self(Interface<M> face) {
+    return (Ref<M>)
+        self.as(wiring.composition.parts().get(home.part()).links().getOrDefault(face, face));
+  }
+
+  @Override
   public ModelContext at(Ref<?> address) {
     Route route = wiring.route(address);
     if (route == null || route.home != home) {

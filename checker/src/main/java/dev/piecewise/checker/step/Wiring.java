@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A closed composition made ready to run: who owns each address, and who sees what. Thread-safe.
@@ -74,7 +75,8 @@ public final class Wiring {
         .map(address -> route(address).home)
         .distinct()
         .forEach(roots::add);
-    parts.stream()
+    // A model must follow the real piece through crashes of nodes that only the real piece uses.
+    Stream.concat(parts.stream(), check.subject().composition().parts().stream())
         .flatMap(Part::addresses)
         .map(Ref::node)
         .distinct()

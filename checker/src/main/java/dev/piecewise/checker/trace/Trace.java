@@ -1,5 +1,6 @@
 package dev.piecewise.checker.trace;
 
+import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Reaction;
 import dev.piecewise.checker.step.Step;
 import java.util.ArrayList;
@@ -36,6 +37,22 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
           step.choices(),
           step.cut(),
           effects.stream().map(Entry::oneLine).toList());
+    }
+
+    /** What to call an input, given all that were possible. Different ones may print alike. */
+    public static String nameOf(Input input, List<Input> possible) {
+      String text = oneLine(input);
+      int rank =
+          possible.stream()
+              .distinct()
+              .filter(each -> oneLine(each).equals(text))
+              .toList()
+              .indexOf(input);
+      return rank > 0 ? text + " (namesake " + rank + ")" : text;
+    }
+
+    public Entry named(String name) {
+      return new Entry(name, choices, cut, effects);
     }
 
     private static String oneLine(Object thing) {

@@ -132,7 +132,7 @@ final class Freezer {
   }
 
   private void addUnsupported(Object object) {
-    if (!(object instanceof Comparator<?>) && object.getClass() != Object.class) {
+    if (!(object instanceof Comparator<?>)) {
       throw new CannotCopy(
           where()
               + " holds a "

@@ -170,7 +170,10 @@ final class Shape {
         return Kind.UNSUPPORTED;
       }
     }
-    if (Context.class.isAssignableFrom(type) || Disk.class.isAssignableFrom(type)) {
+    // A bare Object has nothing but its identity, which a copy loses.
+    if (type == Object.class
+        || Context.class.isAssignableFrom(type)
+        || Disk.class.isAssignableFrom(type)) {
       return Kind.UNSUPPORTED;
     }
     return type.isRecord() ? Kind.RECORD : type.isHidden() ? Kind.LAMBDA : Kind.OBJECT;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * One run, on plain objects. This is the reference semantics: deep search runs on it, and so does
@@ -63,6 +64,9 @@ public final class World extends StateView {
   private History history = History.EMPTY;
   private Reaction reaction;
   private int dyingNode = NO_NODE;
+
+  /** Whether a disk could be damaged just before the handler that was last cut. */
+  private boolean cutMayDamage;
 
   /**
    * The state before the first step.
@@ -163,10 +167,24 @@ public final class World extends StateView {
             .forEach(each -> inputs.add(new Input.Lose(each.envelope())));
       }
     }
-    wiring.crashes.stream()
-        .filter(crash -> dyingNode == NO_NODE ? !isGone(crash.node()) : crash.node() == dyingNode)
+    crashes(dyingNode == NO_NODE ? mayDamage() : cutMayDamage)
+        .filter(crash -> dyingNode == NO_NODE || crash.node() == dyingNode)
         .forEach(inputs::add);
     return inputs;
+  }
+
+  private Stream<Input.CrashNode> crashes(boolean damaging) {
+    return wiring.crashes.stream()
+        .filter(crash -> !isGone(crash.node()) && (damaging || !crash.crash().damagesDisk()));
+  }
+
+  /** A guard is an assumption and no mere bound, so shortened and replayed runs keep it too. */
+  private boolean mayDamage() {
+    try {
+      return firstFalse(wiring.check.damageGuards()) == null;
+    } catch (Found _) {
+      return false;
+    }
   }
 
   public void take(Step step) {
@@ -177,6 +195,7 @@ public final class World extends StateView {
   public void take(Input input, Choices choices, int cut) {
     History before = history;
     reaction = null;
+    cutMayDamage = cut != Step.WHOLE && mayDamage();
     Ready message =
         switch (input) {
           case Input.Deliver(Envelope envelope) -> inFlight.find(envelope);
@@ -237,9 +256,7 @@ public final class World extends StateView {
       return Step.WHOLE;
     }
     int node = reaction.emissions.get(wanted).node();
-    return !isGone(node) && wiring.crashes.stream().anyMatch(crash -> crash.node() == node)
-        ? wanted
-        : Step.WHOLE;
+    return crashes(cutMayDamage).anyMatch(crash -> crash.node() == node) ? wanted : Step.WHOLE;
   }
 
   private void emit(int cut) {
