@@ -26,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SameVerdictsTest {
   private static final String HOLDS = "holds";
   private static final String MISSED = ", missed by sampling";
-  private static final Set<Violation.Kind> POSSIBLE = EnumSet.range(Violation.Kind.ASSERTION, Violation.Kind.PROGRESS);
+  private static final Set<Violation.Kind> POSSIBLE =
+      EnumSet.range(Violation.Kind.ASSERTION, Violation.Kind.PROGRESS);
 
   @TempDir Path traces;
 
@@ -42,7 +43,8 @@ class SameVerdictsTest {
 
   @Test
   void onRefinement() {
-    Trials trials = Trials.run("refinement", 1_500, seed -> compare(seed, Scenario.refinement(seed)));
+    Trials trials =
+        Trials.run("refinement", 1_500, seed -> compare(seed, Scenario.refinement(seed)));
 
     assertThat(trials.count(HOLDS)).isGreaterThan(600);
     assertThat(trials.count("REFINEMENT")).isGreaterThan(200);
@@ -50,14 +52,20 @@ class SameVerdictsTest {
 
   @Test
   void onProgress() {
-    Trials trials = Trials.run("progress", 1_000, seed -> {
-      Scenario scenario = hardestProgress(seed);
-      // The checker lists all states before it looks for stuck ones, so they must be few.
-      Enumerator.judge(Scenario.of(scenario.parts(), scenario.weather()));
-      // It may or may not come across a stuck state that lies beyond the bounds.
-      boolean beyond = !Enumerator.judge(scenario).fails() && Enumerator.judge(scenario.in(scenario.weather().calmed())).fails();
-      return beyond ? "stuck only beyond the bounds" : compare(seed, scenario);
-    });
+    Trials trials =
+        Trials.run(
+            "progress",
+            1_000,
+            seed -> {
+              Scenario scenario = hardestProgress(seed);
+              // The checker lists all states before it looks for stuck ones, so they must be few.
+              Enumerator.judge(Scenario.of(scenario.parts(), scenario.weather()));
+              // It may or may not come across a stuck state that lies beyond the bounds.
+              boolean beyond =
+                  !Enumerator.judge(scenario).fails()
+                      && Enumerator.judge(scenario.in(scenario.weather().calmed())).fails();
+              return beyond ? "stuck only beyond the bounds" : compare(seed, scenario);
+            });
 
     assertThat(trials.count(HOLDS)).isGreaterThan(150);
     assertThat(trials.count("PROGRESS")).isGreaterThan(300);
@@ -67,15 +75,24 @@ class SameVerdictsTest {
   @Test
   void onWhichStatesAreReached() {
     Trials trials =
-        Trials.run("states", 1_500, seed -> {
+        Trials.run(
+            "states",
+            1_500,
+            seed -> {
               Scenario scenario = Scenario.harmless(seed);
               Set<Snapshot> expected = Enumerator.judge(scenario).reached();
               Check exhaustive = Translation.exhaustive(scenario);
-              assertThat(reached(scenario, exhaustive, options(seed).reductions(false))).as("unreduced states of %s", scenario).isEqualTo(expected);
-              assertThat(reached(scenario, exhaustive, options(seed))).as("states of %s", scenario).isEqualTo(expected);
+              assertThat(reached(scenario, exhaustive, options(seed).reductions(false)))
+                  .as("unreduced states of %s", scenario)
+                  .isEqualTo(expected);
+              assertThat(reached(scenario, exhaustive, options(seed)))
+                  .as("states of %s", scenario)
+                  .isEqualTo(expected);
               // A random run learns that a step exceeds a bound only by taking it.
               if (!scenario.weather().refusesSteps()) {
-              assertThat(reached(scenario, Translation.deep(scenario), options(seed))).as("sampled states of %s", scenario).isSubsetOf(expected);
+                assertThat(reached(scenario, Translation.deep(scenario), options(seed)))
+                    .as("sampled states of %s", scenario)
+                    .isSubsetOf(expected);
               }
               return expected.size() > 5 ? "many" : "few";
             });
@@ -103,23 +120,37 @@ class SameVerdictsTest {
     run("unreduced", scenario, exhaustive, options(seed).reductions(false), expected);
     Result parallel = run("parallel", scenario, exhaustive, options(seed).threads(3), expected);
     if (!finding.fails()) {
-      assertThat(parallel.states()).as("states on 3 threads of %s", scenario).isEqualTo(plain.states());
+      assertThat(parallel.states())
+          .as("states on 3 threads of %s", scenario)
+          .isEqualTo(plain.states());
       run("deep", scenario, Translation.deep(scenario), options(seed), Verdict.SAMPLED);
       return HOLDS;
     }
-    Result sampled = run("deep", scenario, Translation.deep(scenario), options(seed), Verdict.VIOLATED, Verdict.SAMPLED);
+    Result sampled =
+        run(
+            "deep",
+            scenario,
+            Translation.deep(scenario),
+            options(seed),
+            Verdict.VIOLATED,
+            Verdict.SAMPLED);
     Violation violation = plain.violation().orElseThrow();
     return violation.kind() + (sampled.verdict().passed() ? MISSED : "");
   }
 
-  private static Result run(String how, Scenario scenario, Check check, Options options, Verdict... allowed) {
+  private static Result run(
+      String how, Scenario scenario, Check check, Options options, Verdict... allowed) {
     Result result = check.run(options);
-    assertThat(result.verdict()).as("%s search of %s%n%s", how, scenario, result.report()).isIn((Object[]) allowed);
+    assertThat(result.verdict())
+        .as("%s search of %s%n%s", how, scenario, result.report())
+        .isIn((Object[]) allowed);
     if (result.verdict() == Verdict.VIOLATED) {
       Violation violation = result.violation().orElseThrow();
       assertThat(violation.kind()).as("%s%n%s", scenario, result.report()).isIn(POSSIBLE);
       Replay replay = check.replay(result.trace().orElseThrow(), options);
-      assertThat(replay.outcome()).as("replay of %s search of %s%n%s", how, scenario, replay.report()).isEqualTo(Replay.Outcome.RECURRED);
+      assertThat(replay.outcome())
+          .as("replay of %s search of %s%n%s", how, scenario, replay.report())
+          .isEqualTo(Replay.Outcome.RECURRED);
       assertThat(replay.violation().map(Violation::headline)).contains(violation.headline());
     }
     return result;
@@ -128,7 +159,10 @@ class SameVerdictsTest {
   private static Set<Snapshot> reached(Scenario scenario, Check check, Options options) {
     Set<Snapshot> reached = ConcurrentHashMap.newKeySet();
     Result result =
-        check.invariant("is noted", view -> {
+        check
+            .invariant(
+                "is noted",
+                view -> {
                   reached.add(Translation.snapshot(scenario, view));
                   return true;
                 })

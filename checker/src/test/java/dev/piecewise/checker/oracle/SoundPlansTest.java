@@ -32,7 +32,9 @@ class SoundPlansTest {
     assertThat(trials.count(PASSED_IN_A_CIRCLE)).isGreaterThan(100);
     assertThat(trials.count(CAUGHT)).isGreaterThan(200);
     for (Flaw flaw : Flaw.values()) {
-      assertThat(trials.count("refused " + flaw)).as("%s", flaw).isGreaterThanOrEqualTo(flaw == Flaw.NONE ? 0 : 20);
+      assertThat(trials.count("refused " + flaw))
+          .as("%s", flaw)
+          .isGreaterThanOrEqualTo(flaw == Flaw.NONE ? 0 : 20);
     }
   }
 
@@ -40,12 +42,15 @@ class SoundPlansTest {
     Argument argument = Argument.draw(seed);
     Plan plan = plan(argument);
     Optional<String> refusal = refusal(plan);
-    assertThat(refusal.isPresent()).as("refusal %s of %s", refusal, argument).isEqualTo(argument.flaw() != Flaw.NONE);
+    assertThat(refusal.isPresent())
+        .as("refusal %s of %s", refusal, argument)
+        .isEqualTo(argument.flaw() != Flaw.NONE);
     if (refusal.isPresent()) {
       return "refused " + argument.flaw();
     }
     boolean wholeFails = Enumerator.judge(argument.whole()).fails();
-    Options options = Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
+    Options options =
+        Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
     if (!plan.checks().stream().allMatch(check -> check.run(options).verdict().passed())) {
       return wholeFails ? CAUGHT : "failed, though the whole holds";
     }
@@ -54,7 +59,9 @@ class SoundPlansTest {
   }
 
   private static Plan plan(Argument argument) {
-    Plan plan = Plan.named("generated").about(argument.whole().parts().stream().map(Translation::piece).toArray(Piece[]::new));
+    Plan plan =
+        Plan.named("generated")
+            .about(argument.whole().parts().stream().map(Translation::piece).toArray(Piece[]::new));
     for (Scenario obligation : argument.obligations()) {
       Search search = Search.exhaustive(Translation.bounds(obligation.weather()));
       plan = plan.by(Translation.check("obligation-" + plan.checks().size(), obligation, search));

@@ -41,7 +41,10 @@ final class Translation {
   }
 
   static Check check(String name, Scenario scenario, Search search) {
-    List<Piece> pieces = IntStream.range(0, scenario.parts().size()).mapToObj(index -> piece(scenario, index)).toList();
+    List<Piece> pieces =
+        IntStream.range(0, scenario.parts().size())
+            .mapToObj(index -> piece(scenario, index))
+            .toList();
     Check check = Check.named(name);
     if (scenario.model().isPresent()) {
       check = check.of(pieces.getFirst()).refines(piece(scenario.model().get()));
@@ -49,11 +52,15 @@ final class Translation {
         check = check.within(together(pieces.subList(1, pieces.size())));
       }
     } else {
-      check = check.of(watched(together(pieces), scenario.watch().filter(watch -> watch.part() == Watch.WHOLE)));
+      check =
+          check.of(
+              watched(
+                  together(pieces), scenario.watch().filter(watch -> watch.part() == Watch.WHOLE)));
     }
     if (scenario.forbidden().isPresent()) {
       Goal forbidden = scenario.forbidden().get();
-      check = check.invariant("not " + forbidden, view -> !forbidden.isMetBy(snapshot(scenario, view)));
+      check =
+          check.invariant("not " + forbidden, view -> !forbidden.isMetBy(snapshot(scenario, view)));
     }
     if (scenario.finish().isPresent()) {
       Goal finish = scenario.finish().get();
@@ -63,7 +70,9 @@ final class Translation {
   }
 
   static Snapshot snapshot(Scenario scenario, View view) {
-    return Snapshot.of(scenario.parts(), address -> Optional.ofNullable(view.at(address, Puppet.class)).map(Puppet::memory));
+    return Snapshot.of(
+        scenario.parts(),
+        address -> Optional.ofNullable(view.at(address, Puppet.class)).map(Puppet::memory));
   }
 
   static Piece piece(Part part) {
@@ -96,7 +105,9 @@ final class Translation {
   private static Piece piece(Scenario scenario, int index) {
     Part part = scenario.parts().get(index);
     Optional<Watch> watch = scenario.watch().filter(each -> each.part() == index);
-    return watch.filter(Watch::insider).isPresent() ? hiding(part, watched(bound(part), watch)) : watched(piece(part), watch);
+    return watch.filter(Watch::insider).isPresent()
+        ? hiding(part, watched(bound(part), watch))
+        : watched(piece(part), watch);
   }
 
   private static Piece bound(Part part) {
@@ -107,7 +118,10 @@ final class Translation {
         continue;
       }
       Function<Ref<?>, Puppet> factory = _ -> role.puppet(Memory.BLANK);
-      piece = role.faces().size() == 1 ? piece.bind(factory, role.main()) : piece.bind(factory, role.main(), role.faces().getLast());
+      piece =
+          role.faces().size() == 1
+              ? piece.bind(factory, role.main())
+              : piece.bind(factory, role.main(), role.faces().getLast());
       for (Ref<Note> address : role.addresses()) {
         piece = role.prepared() ? piece.startOn(address, role.firstDisk()) : piece.start(address);
       }
@@ -140,7 +154,8 @@ final class Translation {
       String sight =
           switch (event) {
             case Event.Sent sent -> Watch.sent(sent.to(), ((Note) sent.message()).kind());
-            case Event.Delivered delivered -> Watch.delivered(delivered.to(), ((Note) delivered.message()).kind());
+            case Event.Delivered delivered ->
+                Watch.delivered(delivered.to(), ((Note) delivered.message()).kind());
             case Event.Created created -> Watch.created(created.machine());
             case Event.Crashed crashed -> Watch.crashed(crashed.node());
           };

@@ -29,11 +29,14 @@ final class Trials {
       }
     }
     System.out.println(name + ": " + trials.counts);
-    trials.failures.sort(Comparator.comparing((Failure failure) -> failure.cause().toString().length()).thenComparing(Failure::seed));
+    trials.failures.sort(
+        Comparator.comparing((Failure failure) -> failure.cause().toString().length())
+            .thenComparing(Failure::seed));
     if (!trials.failures.isEmpty()) {
       Failure first = trials.failures.getFirst();
       throw new AssertionError(
-          "%s: %d of %d trials failed, most briefly seed %d: %s".formatted(name, trials.failures.size(), seeds, first.seed(), first.cause()),
+          "%s: %d of %d trials failed, most briefly seed %d: %s"
+              .formatted(name, trials.failures.size(), seeds, first.seed(), first.cause()),
           first.cause());
     }
     return trials;

@@ -2,13 +2,9 @@ package dev.piecewise.checker.traps;
 
 import static dev.piecewise.checker.Violation.Kind.ASSERTION;
 import static dev.piecewise.checker.Violation.Kind.COMPOSITION;
-import static dev.piecewise.checker.Violation.Kind.EXCEPTION;
-import static dev.piecewise.checker.Violation.Kind.INVARIANT;
 import static dev.piecewise.checker.Violation.Kind.MONITOR;
-import static dev.piecewise.checker.Violation.Kind.NONDETERMINISM;
 import static dev.piecewise.checker.Violation.Kind.PROGRESS;
 import static dev.piecewise.checker.Violation.Kind.REFINEMENT;
-import static dev.piecewise.checker.Violation.Kind.UNREACHED;
 import static dev.piecewise.checker.traps.Toy.A;
 import static dev.piecewise.checker.traps.Toy.B;
 import static dev.piecewise.checker.traps.Toy.C;
@@ -20,27 +16,16 @@ import static dev.piecewise.checker.traps.Toy.saysLater;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
-import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
-import dev.piecewise.checker.Search;
-import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.traps.Toy.Reaction;
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Crash;
-import dev.piecewise.machine.Interface;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Traps 2, 3, 4 and 9: a model that means one thing when it is refined and another when used. */
@@ -48,7 +33,9 @@ class ModelTrapsTest extends Trap {
   private static final Piece ASKER = model("asker", B.at(1), Map.of(START, says(A.at(0), "ask")));
 
   private static Check answering(Reaction actual, Reaction modelled) {
-    return check(real("server", A.at(0), Map.of("ask", actual))).refines(model("server model", A.at(0), Map.of("ask", modelled))).within(ASKER);
+    return check(real("server", A.at(0), Map.of("ask", actual)))
+        .refines(model("server model", A.at(0), Map.of("ask", modelled)))
+        .within(ASKER);
   }
 
   @Test
@@ -84,7 +71,8 @@ class ModelTrapsTest extends Trap {
   @Test
   void aSiblingThatMaySendTheSameMessageIsNoExcuse() {
     Map<String, Reaction> loud = Map.of(START, says(B.at(2), "word"));
-    Piece neighbours = model("loud sibling", A.at(1), loud).and(model("listener", B.at(2), Map.of()));
+    Piece neighbours =
+        model("loud sibling", A.at(1), loud).and(model("listener", B.at(2), Map.of()));
     Piece quiet = model("quiet", A.at(0), Map.of());
 
     assertBreaks(check(real("loud", A.at(0), loud)).refines(quiet).within(neighbours), REFINEMENT);
@@ -126,7 +114,9 @@ class ModelTrapsTest extends Trap {
     Check refined = answering(says(B.at(1), "one", "two"), says(B.at(1), "one", "two"));
     Check used =
         check(refined.model().orElseThrow().and(ASKER))
-            .finishes("both or neither", view -> view.inFlight() == 0 && heard(view, B.at(1)).size() != 1);
+            .finishes(
+                "both or neither",
+                view -> view.inFlight() == 0 && heard(view, B.at(1)).size() != 1);
 
     assertHolds(crashingOnce(refined, 0, Crash.FOR_GOOD));
     assertBreaks(crashingOnce(used, 0, Crash.FOR_GOOD), PROGRESS);
@@ -142,14 +132,20 @@ class ModelTrapsTest extends Trap {
 
   @Test
   void aPromiseAboutHiddenMessagesCannotBeCheckedOnAModel() {
-    Piece open = real("front", A.at(0), Map.of(START, says(C.at(0), "secret"))).and(real("back", C.at(0), Map.of()));
+    Piece open =
+        real("front", A.at(0), Map.of(START, says(C.at(0), "secret")))
+            .and(real("back", C.at(0), Map.of()));
     Piece mute = model("mute", A.at(0), Map.of());
     Check refined = check(open.hide(C)).refines(mute);
     Check used = check(mute.watchedBy("silence", () -> new Forbids("secret")));
     assertHolds(refined);
     assertHolds(used);
 
-    assertRefused(Plan.named("plan").about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C)).by(refined, used), "monitor \"silence\"");
+    assertRefused(
+        Plan.named("plan")
+            .about(open.watchedBy("silence", () -> new Forbids("secret")).hide(C))
+            .by(refined, used),
+        "monitor \"silence\"");
   }
 
   @Test

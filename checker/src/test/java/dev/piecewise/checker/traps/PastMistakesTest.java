@@ -1,14 +1,7 @@
 package dev.piecewise.checker.traps;
 
-import static dev.piecewise.checker.Violation.Kind.ASSERTION;
-import static dev.piecewise.checker.Violation.Kind.COMPOSITION;
-import static dev.piecewise.checker.Violation.Kind.EXCEPTION;
 import static dev.piecewise.checker.Violation.Kind.INVARIANT;
-import static dev.piecewise.checker.Violation.Kind.MONITOR;
 import static dev.piecewise.checker.Violation.Kind.NONDETERMINISM;
-import static dev.piecewise.checker.Violation.Kind.PROGRESS;
-import static dev.piecewise.checker.Violation.Kind.REFINEMENT;
-import static dev.piecewise.checker.Violation.Kind.UNREACHED;
 import static dev.piecewise.checker.traps.Toy.A;
 import static dev.piecewise.checker.traps.Toy.B;
 import static dev.piecewise.checker.traps.Toy.C;
@@ -16,7 +9,6 @@ import static dev.piecewise.checker.traps.Toy.START;
 import static dev.piecewise.checker.traps.Toy.model;
 import static dev.piecewise.checker.traps.Toy.real;
 import static dev.piecewise.checker.traps.Toy.says;
-import static dev.piecewise.checker.traps.Toy.saysLater;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,12 +20,9 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
-import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.traps.Toy.Reaction;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Crash;
-import dev.piecewise.machine.Interface;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,25 +48,33 @@ class PastMistakesTest extends Trap {
 
   @Test
   void aMachineThatStoppedStartsAgainAfterACrash() {
-    Reaction greetsAndStops = (_, context) -> {
+    Reaction greetsAndStops =
+        (_, context) -> {
           context.send(B.at(1), "hello");
           context.stop();
         };
-    Piece system = real("a", A.at(0), Map.of(START, greetsAndStops)).and(real("b", B.at(1), Map.of()));
+    Piece system =
+        real("a", A.at(0), Map.of(START, greetsAndStops)).and(real("b", B.at(1), Map.of()));
 
-    assertBreaks(crashingOnce(check(system), 0, Crash.INTACT_DISK).invariant("one greeting", view -> heard(view, B.at(1)).size() < 2), INVARIANT);
+    assertBreaks(
+        crashingOnce(check(system), 0, Crash.INTACT_DISK)
+            .invariant("one greeting", view -> heard(view, B.at(1)).size() < 2),
+        INVARIANT);
   }
 
   @Test
   void aModelNeedNotExplainTheCrashOfANodeThatItDoesNotUse() {
     Piece withHelper = real("a", A.at(0), Map.of()).and(real("helper", C.at(1), Map.of())).hide(C);
 
-    assertHolds(crashingOnce(check(withHelper).refines(model("m", A.at(0), Map.of())), 1, Crash.INTACT_DISK));
+    assertHolds(
+        crashingOnce(
+            check(withHelper).refines(model("m", A.at(0), Map.of())), 1, Crash.INTACT_DISK));
   }
 
   @Test
   void aHandlerIsCutEvenIfTheWholeOfItWouldExceedABound() {
-    Reaction floods = (toy, context) -> {
+    Reaction floods =
+        (toy, context) -> {
           toy.kept = context.disk().get(KEY);
           if (toy.kept == null) {
             context.disk().put(KEY, "written");
@@ -88,18 +85,28 @@ class PastMistakesTest extends Trap {
         crashingOnce(check(real("a", A.at(0), Map.of(START, floods))), 0, Crash.INTACT_DISK)
             .search(Search.exhaustive(Bounds.standard().crashes(1).queued(1)));
 
-    assertBreaks(check.invariant("nothing survives", view -> view.only(Toy.class).kept == null), INVARIANT);
+    assertBreaks(
+        check.invariant("nothing survives", view -> view.only(Toy.class).kept == null), INVARIANT);
   }
 
   @Test
   void anInvariantThatCountsMessagesSeesThemLost() {
-    Reaction passesOn = (toy, context) -> {
+    Reaction passesOn =
+        (toy, context) -> {
           toy.kept = "passed on";
           context.send(B.at(1), "token");
         };
-    Check check = check(real("a", A.at(0), Map.of(START, passesOn)).and(real("b", B.at(1), Map.of()))).faults(Faults.lossy());
+    Check check =
+        check(real("a", A.at(0), Map.of(START, passesOn)).and(real("b", B.at(1), Map.of())))
+            .faults(Faults.lossy());
 
-    assertBreaks(check.invariant("the token is somewhere", view -> view.at(A.at(0), Toy.class).kept == null || view.inFlight() + heard(view, B.at(1)).size() == 1), INVARIANT);
+    assertBreaks(
+        check.invariant(
+            "the token is somewhere",
+            view ->
+                view.at(A.at(0), Toy.class).kept == null
+                    || view.inFlight() + heard(view, B.at(1)).size() == 1),
+        INVARIANT);
   }
 
   @Test
@@ -107,42 +114,67 @@ class PastMistakesTest extends Trap {
     Check check = crashingOnce(check(real("a", A.at(0), Map.of())), 0, Crash.INTACT_DISK);
     Search unlimited = Search.exhaustive(Bounds.standard().crashes(Bounds.UNLIMITED));
 
-    assertBreaks(check.search(unlimited).invariant("no crash", view -> view.crashes() == 0), EXCEPTION);
-    assertBreaks(check.finishes("no crash", view -> view.crashes() == 0), EXCEPTION);
+    for (Check asking :
+        List.of(
+            check.search(unlimited).invariant("no crash", view -> view.crashes() == 0),
+            check.finishes("no crash", view -> view.crashes() == 0))) {
+      assertThatThrownBy(() -> asking.run(options()))
+          .isInstanceOf(CompositionError.class)
+          .hasMessageContaining("crashes()");
+    }
   }
 
   @Test
   void aShortenedTraceStillDamagesDisksOnlyWhenItMay() throws IOException {
     Check check =
-        crashingOnce(check(real("a", A.at(0), Map.of()).and(real("b", B.at(1), Map.of(START, says(B.at(1), "ready"))))), 0, Crash.EMPTY_DISK)
+        crashingOnce(
+                check(
+                    real("a", A.at(0), Map.of())
+                        .and(real("b", B.at(1), Map.of(START, says(B.at(1), "ready"))))),
+                0,
+                Crash.EMPTY_DISK)
             .invariant("no crash", view -> view.crashes() == 0);
 
-    Result result = assertBreaks(check.damageOnlyWhen("ready", view -> !heard(view, B.at(1)).isEmpty()), INVARIANT);
+    Result result =
+        assertBreaks(
+            check.damageOnlyWhen("ready", view -> !heard(view, B.at(1)).isEmpty()), INVARIANT);
 
     assertThat(Files.readString(result.trace().orElseThrow())).contains("deliver \"ready\"");
-    assertThat(check.damageOnlyWhen("never", _ -> false).replay(result.trace().orElseThrow()).violation()).isEmpty();
+    assertThat(
+            check
+                .damageOnlyWhen("never", _ -> false)
+                .replay(result.trace().orElseThrow())
+                .violation())
+        .isEmpty();
   }
 
   @Test
   void aReplayTellsApartInputsThatPrintAlike() {
-    Reaction armsBoth = (_, context) -> {
+    Reaction armsBoth =
+        (_, context) -> {
           context.setTimer(Election.RETRY, Duration.ZERO);
           context.setTimer(Transfer.RETRY, Duration.ZERO);
         };
     for (Object culprit : List.of(Election.RETRY, Transfer.RETRY)) {
-      Reaction cancelsTheOther = (_, context) -> {
+      Reaction cancelsTheOther =
+          (_, context) -> {
             context.cancel(culprit);
             context.soon("looked");
           };
       Piece piece = real("a", A.at(0), Map.of(START, armsBoth, "RETRY", cancelsTheOther));
 
-      assertBreaks(check(piece).invariant("one retry", view -> !heard(view, A.at(0)).equals(List.of("RETRY", "RETRY"))), INVARIANT);
+      assertBreaks(
+          check(piece)
+              .invariant(
+                  "one retry", view -> !heard(view, A.at(0)).equals(List.of("RETRY", "RETRY"))),
+          INVARIANT);
     }
   }
 
   @Test
   void aRenamedMachineKnowsItsOwnAddress() {
-    Reaction looks = (_, context) -> Require.that(context.self(A).equals(C.at(0)), "others can answer");
+    Reaction looks =
+        (_, context) -> Require.that(context.self(A).equals(C.at(0)), "others can answer");
 
     assertHolds(check(real("a", A.at(0), Map.of(START, looks)).rename(A, C)));
   }
@@ -152,7 +184,9 @@ class PastMistakesTest extends Trap {
     Reaction tosses = (toy, context) -> toy.kept = context.chooseBoolean() ? UP : DOWN;
     Check check = check(real("a", A.at(0), Map.of(START, tosses)));
 
-    assertBreaks(check.invariant("never up", view -> !Objects.equals(view.only(Toy.class).kept, UP)), NONDETERMINISM);
+    assertBreaks(
+        check.invariant("never up", view -> !Objects.equals(view.only(Toy.class).kept, UP)),
+        NONDETERMINISM);
   }
 
   @Test
@@ -160,7 +194,10 @@ class PastMistakesTest extends Trap {
     Piece talker = real("a", A.at(0), Map.of(START, says(A.at(0), "secret")));
 
     assertRefused(
-        Plan.named("plan").about(talker.watchedBy("silence", () -> new Forbids("secret"))).by(check(talker)).atAnySize("it has no size"),
+        Plan.named("plan")
+            .about(talker.watchedBy("silence", () -> new Forbids("secret")))
+            .by(check(talker))
+            .atAnySize("it has no size"),
         "monitor \"silence\"");
   }
 }

@@ -31,7 +31,9 @@ abstract class Trap {
   }
 
   static Check crashingOnce(Check check, int node, Crash crash) {
-    return check.faults(check.faults().crashing(crash).onNodes(node)).search(Search.exhaustive(Bounds.standard().crashes(1).damagedDisks(1)));
+    return check
+        .faults(check.faults().crashing(crash).onNodes(node))
+        .search(Search.exhaustive(Bounds.standard().crashes(1).damagedDisks(1)));
   }
 
   static List<String> heard(View view, Ref<String> address) {
@@ -40,7 +42,9 @@ abstract class Trap {
   }
 
   static void assertRefused(Plan plan, String reason) {
-    assertThatThrownBy(plan::verify).isInstanceOf(CompositionError.class).hasMessageContaining(reason);
+    assertThatThrownBy(plan::verify)
+        .isInstanceOf(CompositionError.class)
+        .hasMessageContaining(reason);
   }
 
   final Options options() {
@@ -60,13 +64,22 @@ abstract class Trap {
   private Result breaks(Check check, boolean reductions, Violation.Kind kind) {
     Result result = ends(check, reductions, Verdict.VIOLATED);
     assertThat(result.violation().orElseThrow().kind()).as(result.report()).isEqualTo(kind);
-    result.trace().map(check::replay).ifPresent(replay -> assertThat(replay.outcome()).as(replay.report()).isEqualTo(Replay.Outcome.RECURRED));
+    result
+        .trace()
+        .map(check::replay)
+        .ifPresent(
+            replay ->
+                assertThat(replay.outcome())
+                    .as(replay.report())
+                    .isEqualTo(Replay.Outcome.RECURRED));
     return result;
   }
 
   private Result ends(Check check, boolean reductions, Verdict verdict) {
     Result result = check.run(options().reductions(reductions));
-    assertThat(result.verdict()).as("with reductions %s: %s", reductions, result.report()).isEqualTo(verdict);
+    assertThat(result.verdict())
+        .as("with reductions %s: %s", reductions, result.report())
+        .isEqualTo(verdict);
     return result;
   }
 }

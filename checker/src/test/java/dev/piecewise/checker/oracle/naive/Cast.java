@@ -56,10 +56,15 @@ final class Cast {
 
   /** Makes a machine, unless it runs already or belongs to some other piece. */
   void create(World world, Ref<?> address) {
-    roleAt(address).ifPresent(role -> {
-      boolean started = role.kind() == Kind.PLAIN || role.kind() == Kind.SHARED;
-      world.machines().putIfAbsent(machineAt(address), new Running(Memory.BLANK, started, Map.of(), List.of()));
-    });
+    roleAt(address)
+        .ifPresent(
+            role -> {
+              boolean started = role.kind() == Kind.PLAIN || role.kind() == Kind.SHARED;
+              world
+                  .machines()
+                  .putIfAbsent(
+                      machineAt(address), new Running(Memory.BLANK, started, Map.of(), List.of()));
+            });
   }
 
   /** Every state that a crash can leave. */

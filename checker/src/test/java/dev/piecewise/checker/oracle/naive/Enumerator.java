@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
 /** Follows every trace of a scenario, until it fails or comes to where another has been. */
 public final class Enumerator {
   private static final int MOST_POSITIONS = 3_000;
-  private static final Set<Cause> PROMPT = EnumSet.of(Cause.START, Cause.SYNC, Cause.SOON, Cause.LOCAL_MESSAGE);
+  private static final Set<Cause> PROMPT =
+      EnumSet.of(Cause.START, Cause.SYNC, Cause.SOON, Cause.LOCAL_MESSAGE);
   private static final Set<Cause> PATIENT = EnumSet.of(Cause.TIMER, Cause.WILL);
 
   /** Everything about a trace that its future depends on. */
@@ -43,7 +44,8 @@ public final class Enumerator {
     this.scenario = scenario;
     this.weather = scenario.weather();
     this.cast = new Cast(scenario.parts());
-    this.explainer = scenario.model().map(model -> new Explainer(scenario.parts().getFirst(), model, weather));
+    this.explainer =
+        scenario.model().map(model -> new Explainer(scenario.parts().getFirst(), model, weather));
   }
 
   /** Throws {@link TooBig} rather than guess. */
@@ -57,22 +59,28 @@ public final class Enumerator {
   }
 
   private Finding search() {
-    var first = new Position(cast.boot(), Spent.NOTHING, 0, explainer.map(Explainer::atBoot).orElse(Set.of()));
+    var first =
+        new Position(
+            cast.boot(), Spent.NOTHING, 0, explainer.map(Explainer::atBoot).orElse(Set.of()));
     var seen = new HashSet<>(Set.of(first));
     var open = new ArrayDeque<>(seen);
     while (!open.isEmpty()) {
       TooBig.above(MOST_POSITIONS, seen.size());
       Position position = open.remove();
-      if (isForbidden(position.world()) || isStuck(position.world())) {
+      if (isForbidden(position.world())
+          || (explainer.isPresent() && position.explanations().isEmpty())
+          || isStuck(position.world())) {
         return new Finding(true, Set.of());
       }
-      for (Step step : new Moves(cast, weather, _ -> true, crashesAt(position)).from(position.world())) {
+      for (Step step :
+          new Moves(cast, weather, _ -> true, crashesAt(position)).from(position.world())) {
         Spent spent = position.spent().after(step, weather);
         if (!spent.isWithin(weather)) {
           continue;
         }
         int watched = watch(position.watched(), step);
-        Set<Explanation> explanations = explainer.map(it -> it.after(position.explanations(), step)).orElse(Set.of());
+        Set<Explanation> explanations =
+            explainer.map(it -> it.after(position.explanations(), step)).orElse(Set.of());
         if (step.broken()
             || scenario.watch().filter(watch -> watch.isBroken(watched)).isPresent()
             || (explainer.isPresent() && explanations.isEmpty())) {
@@ -86,13 +94,16 @@ public final class Enumerator {
         }
       }
     }
-    return new Finding(false, seen.stream().map(each -> snapshot(each.world())).collect(Collectors.toSet()));
+    return new Finding(
+        false, seen.stream().map(each -> snapshot(each.world())).collect(Collectors.toSet()));
   }
 
   private List<Crashed> crashesAt(Position position) {
     var crashes = new ArrayList<Crashed>();
     for (int node : weather.crashingNodes()) {
-      if (position.spent().crashes() < weather.crashes() && cast.occupies(node) && !position.world().goneNodes().contains(node)) {
+      if (position.spent().crashes() < weather.crashes()
+          && cast.occupies(node)
+          && !position.world().goneNodes().contains(node)) {
         weather.crashKinds().forEach(kind -> crashes.add(new Crashed(node, kind)));
       }
     }
@@ -108,7 +119,9 @@ public final class Enumerator {
     }
     return weather.network() != Network.LOSSY
         ? List.of()
-        : world.remote().keySet().stream().flatMap(lost -> withinBounds(world.without(lost)).stream()).toList();
+        : world.remote().keySet().stream()
+            .flatMap(lost -> withinBounds(world.without(lost)).stream())
+            .toList();
   }
 
   private int watch(int before, Step step) {
@@ -149,7 +162,10 @@ public final class Enumerator {
       List<Step> steps = new Moves(cast, weather, _ -> true, List.of()).from(world);
       boolean idle = steps.stream().noneMatch(step -> PROMPT.contains(step.cause()));
       for (Step step : steps) {
-        boolean calm = PROMPT.contains(step.cause()) || step.cause() == Cause.REMOTE_MESSAGE || (idle && PATIENT.contains(step.cause()));
+        boolean calm =
+            PROMPT.contains(step.cause())
+                || step.cause() == Cause.REMOTE_MESSAGE
+                || (idle && PATIENT.contains(step.cause()));
         if (calm && seen.add(step.after())) {
           open.add(step.after());
         }
@@ -159,6 +175,8 @@ public final class Enumerator {
   }
 
   private Snapshot snapshot(World world) {
-    return Snapshot.of(scenario.parts(), address -> Optional.ofNullable(world.machines().get(address)).map(World.Running::memory));
+    return Snapshot.of(
+        scenario.parts(),
+        address -> Optional.ofNullable(world.machines().get(address)).map(World.Running::memory));
   }
 }

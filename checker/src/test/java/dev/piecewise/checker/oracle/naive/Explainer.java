@@ -41,15 +41,21 @@ final class Explainer {
   }
 
   Set<Explanation> atBoot() {
-    return Set.of(new Explanation(cast.boot(), Map.of()));
+    return explain(Set.of(new Explanation(cast.boot(), Map.of())), List.of());
   }
 
-  /** Those that also explain one more real step: none if it is not allowed, or is rejected. */
+  /** Those that also explain one more real step: none if it is not allowed, or the model breaks. */
   Set<Explanation> after(Set<Explanation> before, Step step) {
-    List<Happening> shown = step.happenings().stream().filter(each -> each.involves(real) && !each.isHiddenBy(real)).toList();
-    if (shown.isEmpty()) {
-      return before;
-    }
+    List<Happening> shown =
+        step.happenings().stream()
+            .filter(each -> each.involves(real) && !each.isHiddenBy(real))
+            .toList();
+    return shown.isEmpty() ? before : explain(before, shown);
+  }
+
+  private Set<Explanation> explain(Set<Explanation> before, List<Happening> shown) {
+    List<Crashed> crash =
+        shown.stream().filter(Crashed.class::isInstance).map(Crashed.class::cast).toList();
     var seen = new LinkedHashSet<Attempt>();
     var open = new ArrayDeque<Attempt>();
     before.forEach(explanation -> open.add(new Attempt(explanation, 0)));
@@ -63,38 +69,50 @@ final class Explainer {
       List<Happening> rest = shown.subList(attempt.matched(), shown.size());
       var names = new HashMap<>(attempt.explanation().realNames());
       World world = attempt.explanation().world();
-      for (Step next : moves(step).from(world)) {
-        extend(attempt.matched(), attempt.explanation().realNames(), next, rest).ifPresent(open::add);
+      for (Step next : moves(crash).from(world)) {
+        if (next.broken()) {
+          return Set.of();
+        }
+        extend(attempt.matched(), attempt.explanation().realNames(), next, rest)
+            .ifPresent(open::add);
       }
-      for (Step next : rest.isEmpty() ? List.<Step>of() : inputs(world, rest.getFirst(), names, step)) {
+      for (Step next :
+          rest.isEmpty() ? List.<Step>of() : inputs(world, rest.getFirst(), names, crash)) {
         if (next.broken()) {
           return Set.of();
         }
         extend(attempt.matched(), names, next, rest).ifPresent(open::add);
       }
     }
-    return seen.stream().filter(attempt -> attempt.matched() == shown.size()).map(Attempt::explanation).collect(Collectors.toCollection(LinkedHashSet::new));
+    return seen.stream()
+        .filter(attempt -> attempt.matched() == shown.size())
+        .map(Attempt::explanation)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private Moves moves(Step realStep) {
-    return new Moves(cast, weather, sent -> sent.isHiddenBy(model), realStep.crash().stream().toList());
+  private Moves moves(List<Crashed> crash) {
+    return new Moves(cast, weather, sent -> sent.isHiddenBy(model), crash);
   }
 
-  private List<Step> inputs(World world, Happening next, Map<String, String> names, Step realStep) {
+  private List<Step> inputs(
+      World world, Happening next, Map<String, String> names, List<Crashed> crash) {
     if (next instanceof Delivered(Ref<?> to, Note note)) {
       var translated = new Note(note.kind(), note.carried().map(ref -> toModel(ref, names)));
-      return moves(realStep).taking(world, new Delivered(toModel(to, names), translated));
+      return moves(crash).taking(world, new Delivered(toModel(to, names), translated));
     }
     if (next instanceof Created(Ref<?> by, Ref<?> machine) && !real.binds(by.face())) {
       World after = world.copy();
       cast.create(after, toModel(machine, names));
-      return List.of(new Step(Cause.START, List.of(new Created(by, toModel(machine, names))), after, false));
+      return List.of(
+          new Step(Cause.START, List.of(new Created(by, toModel(machine, names))), after, false));
     }
     return List.of();
   }
 
-  private Optional<Attempt> extend(int matched, Map<String, String> known, Step step, List<Happening> rest) {
-    List<Happening> shown = step.happenings().stream().filter(each -> !each.isHiddenBy(model)).toList();
+  private Optional<Attempt> extend(
+      int matched, Map<String, String> known, Step step, List<Happening> rest) {
+    List<Happening> shown =
+        step.happenings().stream().filter(each -> !each.isHiddenBy(model)).toList();
     var names = new HashMap<>(known);
     for (int i = 0; i < shown.size(); i++) {
       if (i == rest.size() || !matches(shown.get(i), rest.get(i), names)) {
@@ -113,7 +131,9 @@ final class Explainer {
               && mine.isLocal() == theirs.isLocal()
               && (!mine.isLocal() || pairs(mine.from(), theirs.from(), names));
       case Delivered mine ->
-          actual instanceof Delivered theirs && pairs(mine.to(), theirs.to(), names) && matches(mine.note(), theirs.note(), names);
+          actual instanceof Delivered theirs
+              && pairs(mine.to(), theirs.to(), names)
+              && matches(mine.note(), theirs.note(), names);
       case Created mine ->
           actual instanceof Created theirs
               && model.binds(mine.by().face()) == real.binds(theirs.by().face())
@@ -135,7 +155,9 @@ final class Explainer {
     if (!names.containsValue(theirs.name())) {
       names.putIfAbsent(mine.name(), theirs.name());
     }
-    return mine.face().equals(theirs.face()) && mine.node() == theirs.node() && theirs.name().equals(names.get(mine.name()));
+    return mine.face().equals(theirs.face())
+        && mine.node() == theirs.node()
+        && theirs.name().equals(names.get(mine.name()));
   }
 
   private static Ref<?> toModel(Ref<?> actual, Map<String, String> names) {

@@ -24,7 +24,8 @@ sealed interface Happening {
     return switch (this) {
       case Sent sent -> part.binds(sent.from().face());
       case Delivered delivered -> part.binds(delivered.to().face());
-      case Created(Ref<?> by, Ref<?> machine) -> part.binds(by.face()) || part.binds(machine.face());
+      case Created(Ref<?> by, Ref<?> machine) ->
+          part.binds(by.face()) || part.binds(machine.face());
       case Crashed _ -> true;
     };
   }

@@ -46,17 +46,25 @@ final class Moves {
   List<Step> from(World world) {
     world.machines().forEach((machine, running) -> ownSteps(world, machine, running));
     world.remote().keySet().forEach(message -> remoteSteps(world, message));
-    world.local().forEach((link, notes) -> {
-      World after = world.copy();
-      after.local().compute(link, (_, _) -> notes.size() == 1 ? null : Lists.without(notes, 0));
-      deliver(Cause.LOCAL_MESSAGE, after, new Delivered(link.to(), notes.getFirst()));
-    });
+    world
+        .local()
+        .forEach(
+            (link, notes) -> {
+              World after = world.copy();
+              after
+                  .local()
+                  .compute(link, (_, _) -> notes.size() == 1 ? null : Lists.without(notes, 0));
+              deliver(Cause.LOCAL_MESSAGE, after, new Delivered(link.to(), notes.getFirst()));
+            });
     if (weather.crashKinds().contains(Crash.OLDER_DISK)) {
-      world.disks().forEach((machine, disk) -> {
-        World after = world.copy();
-        after.disks().put(machine, disk.backedUp());
-        steps.add(new Step(Cause.BACKUP, List.of(), after, false));
-      });
+      world
+          .disks()
+          .forEach(
+              (machine, disk) -> {
+                World after = world.copy();
+                after.disks().put(machine, disk.backedUp());
+                steps.add(new Step(Cause.BACKUP, List.of(), after, false));
+              });
     }
     crashes.forEach(crashed -> crash(Cause.CRASH, List.of(), world, crashed));
     return steps;
@@ -73,31 +81,60 @@ final class Moves {
       run(Cause.START, List.of(), world, machine, machine, Puppet::start);
       return;
     }
-    running.reminders().forEach((reminder, cause) -> {
-      var rest = new LinkedHashMap<>(running.reminders());
-      rest.remove(reminder);
-      World after = world.copy();
-      after.machines().put(machine, new Running(running.memory(), true, rest, running.syncs()));
-      run(cause, List.of(), after, machine, machine, (puppet, context) -> puppet.remind(reminder, context));
-    });
+    running
+        .reminders()
+        .forEach(
+            (reminder, cause) -> {
+              var rest = new LinkedHashMap<>(running.reminders());
+              rest.remove(reminder);
+              World after = world.copy();
+              after
+                  .machines()
+                  .put(machine, new Running(running.memory(), true, rest, running.syncs()));
+              run(
+                  cause,
+                  List.of(),
+                  after,
+                  machine,
+                  machine,
+                  (puppet, context) -> puppet.remind(reminder, context));
+            });
     if (!running.syncs().isEmpty()) {
       Sync done = running.syncs().getFirst();
-      List<Sync> rest = running.syncs().stream().skip(1).map(sync -> new Sync(sync.writes() - done.writes(), sync.reminder())).toList();
+      List<Sync> rest =
+          running.syncs().stream()
+              .skip(1)
+              .map(sync -> new Sync(sync.writes() - done.writes(), sync.reminder()))
+              .toList();
       World after = world.copy();
       after.disks().put(machine, world.diskOf(machine).synced(done.writes()));
       after.machines().put(machine, new Running(running.memory(), true, running.reminders(), rest));
-      run(Cause.SYNC, List.of(), after, machine, machine, (puppet, context) -> puppet.remind(done.reminder(), context));
+      run(
+          Cause.SYNC,
+          List.of(),
+          after,
+          machine,
+          machine,
+          (puppet, context) -> puppet.remind(done.reminder(), context));
     }
     List<Offer> offers = offersOf(cast.puppet(world, machine));
     for (int i = 0; i < offers.size(); i++) {
       int index = i;
-      run(offers.get(i).cause(), List.of(), world, machine, machine,
+      run(
+          offers.get(i).cause(),
+          List.of(),
+          world,
+          machine,
+          machine,
           (puppet, context) -> offersOf(puppet).get(index).step().accept(context));
     }
   }
 
   private void remoteSteps(World world, Delivered message) {
-    deliver(Cause.REMOTE_MESSAGE, weather.network() == Network.STICKY ? world : world.without(message), message);
+    deliver(
+        Cause.REMOTE_MESSAGE,
+        weather.network() == Network.STICKY ? world : world.without(message),
+        message);
     if (weather.network() == Network.LOSSY) {
       deliver(Cause.DUPLICATE, world, message);
       steps.add(new Step(Cause.LOSS, List.of(), world.without(message), false));
@@ -111,11 +148,23 @@ final class Moves {
       steps.add(new Step(cause, List.of(message), world, false));
     } else if (running.started()) {
       Ref<?> self = cast.isShared(machine) ? message.to() : machine;
-      run(cause, List.of(message), world, machine, self, (puppet, context) -> puppet.receive(message.note(), context));
+      run(
+          cause,
+          List.of(message),
+          world,
+          machine,
+          self,
+          (puppet, context) -> puppet.receive(message.note(), context));
     }
   }
 
-  private void run(Cause cause, List<Happening> input, World before, Ref<?> machine, Ref<?> self, BiConsumer<Puppet, ModelContext> handler) {
+  private void run(
+      Cause cause,
+      List<Happening> input,
+      World before,
+      Ref<?> machine,
+      Ref<?> self,
+      BiConsumer<Puppet, ModelContext> handler) {
     int options = 1;
     for (int choice = 0; choice < options; choice++) {
       Puppet puppet = cast.puppet(before, machine);
@@ -154,7 +203,12 @@ final class Moves {
       var link = new Link(sent.from(), sent.to());
       world.local().put(link, Lists.plus(world.local().getOrDefault(link, List.of()), sent.note()));
     } else {
-      world.remote().merge(new Delivered(sent.to(), sent.note()), 1, weather.network() == Network.STICKY ? Integer::max : Integer::sum);
+      world
+          .remote()
+          .merge(
+              new Delivered(sent.to(), sent.note()),
+              1,
+              weather.network() == Network.STICKY ? Integer::max : Integer::sum);
     }
   }
 

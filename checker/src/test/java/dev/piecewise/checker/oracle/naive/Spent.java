@@ -10,7 +10,8 @@ record Spent(int crashes, int damagedDisks, int duplicates, int timers, int mish
     boolean timer = step.cause() == Cause.TIMER || step.cause() == Cause.SUSPICION;
     return new Spent(
         crashes + one(step.crash().isPresent()),
-        damagedDisks + one(step.crash().filter(crashed -> crashed.crash().damagesDisk()).isPresent()),
+        damagedDisks
+            + one(step.crash().filter(crashed -> crashed.crash().damagesDisk()).isPresent()),
         duplicates + one(step.cause() == Cause.DUPLICATE),
         timers + one(timer && weather.timers() != Weather.UNLIMITED),
         mishaps + one(step.cause() == Cause.MISHAP && weather.mishaps() != Weather.UNLIMITED));

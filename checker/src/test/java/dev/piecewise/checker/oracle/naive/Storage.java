@@ -26,7 +26,8 @@ record Storage(Map<Bytes, Object> durable, List<Put> unsynced, Map<Bytes, Object
   }
 
   Storage synced(int writes) {
-    return new Storage(keeping(writes), List.copyOf(unsynced.subList(writes, unsynced.size())), copy);
+    return new Storage(
+        keeping(writes), List.copyOf(unsynced.subList(writes, unsynced.size())), copy);
   }
 
   Storage backedUp() {
@@ -36,7 +37,8 @@ record Storage(Map<Bytes, Object> durable, List<Put> unsynced, Map<Bytes, Object
   List<Storage> after(Crash crash) {
     List<Map<Bytes, Object>> survivors =
         switch (crash) {
-          case INTACT_DISK -> IntStream.rangeClosed(0, unsynced.size()).mapToObj(this::keeping).distinct().toList();
+          case INTACT_DISK ->
+              IntStream.rangeClosed(0, unsynced.size()).mapToObj(this::keeping).distinct().toList();
           case OLDER_DISK -> List.of(copy);
           case EMPTY_DISK, FOR_GOOD -> List.of(Map.of());
         };

@@ -42,12 +42,20 @@ public final class Abstractions {
         part.roles().stream()
             .flatMap(role -> role.rules().stream())
             .flatMap(rule -> rule.effects().stream())
-            .filter(effect -> effect instanceof Send send && send.to().stream().allMatch(to -> part.shows(to.face())))
+            .filter(
+                effect ->
+                    effect instanceof Send send
+                        && send.to().stream().allMatch(to -> part.shows(to.face())))
             .filter(_ -> dice.percent(90))
             .map(send -> new Rule(0, Trigger.MAY, List.of(send)))
             .toList();
-    Role front = new Role(Kind.SHARED, List.of(part.front().main()), part.front().nodes(), false, rules);
-    List<Role> children = part.roles().stream().filter(role -> role.nodes().isEmpty()).map(role -> role.with(Kind.PLAIN, List.of())).toList();
+    Role front =
+        new Role(Kind.SHARED, List.of(part.front().main()), part.front().nodes(), false, rules);
+    List<Role> children =
+        part.roles().stream()
+            .filter(role -> role.nodes().isEmpty())
+            .map(role -> role.with(Kind.PLAIN, List.of()))
+            .toList();
     var roles = new ArrayList<>(List.of(front));
     roles.addAll(children);
     return new Part(part.name() + " model", true, roles, List.of());
@@ -55,21 +63,36 @@ public final class Abstractions {
 
   /** The same part with a few of its rules changed. */
   public Part mutated(Part part) {
-    return changingRules(part, rules -> rules.stream().map(rule -> dice.percent(25) ? mutated(rule) : rule).toList());
+    return changingRules(
+        part,
+        rules -> rules.stream().map(rule -> dice.percent(25) ? mutated(rule) : rule).toList());
   }
 
   /** The same model, blaming the sender for some inputs. */
   public Part fussy(Part model) {
-    return changingRules(model, rules -> rules.stream()
-        .map(rule -> rule.trigger() == Trigger.PING ? rule.doing(Lists.plus(rule.effects(), Simple.REJECT_IF_FLAG)) : rule)
-        .toList());
+    return changingRules(
+        model,
+        rules ->
+            rules.stream()
+                .map(
+                    rule ->
+                        rule.trigger() == Trigger.PING
+                            ? rule.doing(Lists.plus(rule.effects(), Simple.REJECT_IF_FLAG))
+                            : rule)
+                .toList());
   }
 
   /** The same part, with some outputs left to spontaneous steps of their own. */
   public Part deferring(Part part) {
-    return part.with(part.roles().stream()
-        .map(role -> role.kind() == Kind.SHARED ? role : role.with(Kind.ACTING, role.rules().stream().map(this::deferring).toList()))
-        .toList());
+    return part.with(
+        part.roles().stream()
+            .map(
+                role ->
+                    role.kind() == Kind.SHARED
+                        ? role
+                        : role.with(
+                            Kind.ACTING, role.rules().stream().map(this::deferring).toList()))
+            .toList());
   }
 
   private Rule deferring(Rule rule) {
@@ -81,7 +104,9 @@ public final class Abstractions {
     for (Effect effect : rule.effects()) {
       if (!effect.isOutput()) {
         effects.add(effect);
-      } else if (!effects.isEmpty() && effects.getLast() instanceof Later last && dice.percent(50)) {
+      } else if (!effects.isEmpty()
+          && effects.getLast() instanceof Later last
+          && dice.percent(50)) {
         effects.set(effects.size() - 1, new Later(Lists.plus(last.effects(), effect)));
       } else {
         effects.add(new Later(List.of(effect)));
@@ -91,7 +116,8 @@ public final class Abstractions {
   }
 
   private Rule withoutAssertions(Rule rule) {
-    return rule.doing(rule.effects().stream().filter(effect -> effect != Simple.FAIL_IF_FLAG).toList());
+    return rule.doing(
+        rule.effects().stream().filter(effect -> effect != Simple.FAIL_IF_FLAG).toList());
   }
 
   private List<Rule> withMoreChoices(List<Rule> rules) {
@@ -104,11 +130,27 @@ public final class Abstractions {
   /** Makes the model's generated names run ahead of the real ones. */
   private Part withSecretCreations(Part model) {
     Interface<Note> spare = Interface.of(model.front().main().name() + "-spare", Note.class);
-    Part busy = changingRules(model, rules -> rules.stream().map(rule -> rule.doing(rule.effects().stream()
-        .flatMap(effect -> (effect instanceof Create ? List.of(new Create(spare, false, true), effect) : List.of(effect)).stream())
-        .toList())).toList());
+    Part busy =
+        changingRules(
+            model,
+            rules ->
+                rules.stream()
+                    .map(
+                        rule ->
+                            rule.doing(
+                                rule.effects().stream()
+                                    .flatMap(
+                                        effect ->
+                                            (effect instanceof Create
+                                                    ? List.of(
+                                                        new Create(spare, false, true), effect)
+                                                    : List.of(effect))
+                                                .stream())
+                                    .toList()))
+                    .toList());
     Role idle = new Role(Kind.PLAIN, List.of(spare), List.of(), false, List.of());
-    return new Part(busy.name(), true, Lists.plus(busy.roles(), idle), Lists.plus(busy.hidden(), spare));
+    return new Part(
+        busy.name(), true, Lists.plus(busy.roles(), idle), Lists.plus(busy.hidden(), spare));
   }
 
   /** Never removes an advance, which is what keeps a system finite. */
@@ -122,14 +164,22 @@ public final class Abstractions {
     Effect effect = effects.get(index);
     if (effect instanceof Send send && dice.percent(40)) {
       Trigger other = send.kind() == Trigger.PING ? Trigger.PONG : Trigger.PING;
-      return rule.doing(Lists.with(effects, index,
-          dice.percent(50) ? new Send(send.to(), other, send.carry()) : new Send(send.to(), send.kind(), Carry.ACQUAINTANCE)));
+      return rule.doing(
+          Lists.with(
+              effects,
+              index,
+              dice.percent(50)
+                  ? new Send(send.to(), other, send.carry())
+                  : new Send(send.to(), send.kind(), Carry.ACQUAINTANCE)));
     }
     List<Effect> rest = Lists.without(effects, index);
     return rule.doing(dice.percent(50) ? rest : Lists.plus(rest, effect));
   }
 
   private static Part changingRules(Part part, UnaryOperator<List<Rule>> change) {
-    return part.with(part.roles().stream().map(role -> role.with(role.kind(), change.apply(role.rules()))).toList());
+    return part.with(
+        part.roles().stream()
+            .map(role -> role.with(role.kind(), change.apply(role.rules())))
+            .toList());
   }
 }

@@ -42,9 +42,17 @@ public record Argument(Scenario whole, List<Scenario> obligations, Flaw flaw, bo
       generator = new Generator(dice, Feature.ASSERTIONS);
       abstractions = new Abstractions(dice);
       // Only here can a search end with nothing cut off: a lossy network can always duplicate more.
-      weather = generator.weather().on(dice.pick(Network.REORDERING, Network.REORDERING, Network.STICKY)).unrationed();
+      weather =
+          generator
+              .weather()
+              .on(dice.pick(Network.REORDERING, Network.REORDERING, Network.STICKY))
+              .unrationed();
       parts = generator.parts(weather.network());
-      models = parts.stream().map(abstractions::modelOf).map(model -> dice.percent(30) ? abstractions.mutated(model) : model).toList();
+      models =
+          parts.stream()
+              .map(abstractions::modelOf)
+              .map(model -> dice.percent(30) ? abstractions.mutated(model) : model)
+              .toList();
     }
 
     Argument argument() {
@@ -62,15 +70,19 @@ public record Argument(Scenario whole, List<Scenario> obligations, Flaw flaw, bo
       if (flaw == Flaw.CRASHES_LEFT_OUT && !crashesMatter()) {
         flaw = Flaw.NONE;
       }
-      return new Argument(Scenario.of(parts, weather).watchedBy(watch), spoiled(obligations, flaw), flaw, circular);
+      return new Argument(
+          Scenario.of(parts, weather).watchedBy(watch), spoiled(obligations, flaw), flaw, circular);
     }
 
     private boolean crashesMatter() {
-      return weather.crashes() > 0 && parts.getFirst().front().nodes().stream().anyMatch(weather.crashingNodes()::contains);
+      return weather.crashes() > 0
+          && parts.getFirst().front().nodes().stream().anyMatch(weather.crashingNodes()::contains);
     }
 
     private List<Part> modelsBefore(int end) {
-      return IntStream.range(0, parts.size()).mapToObj(index -> (index < end ? models : parts).get(index)).toList();
+      return IntStream.range(0, parts.size())
+          .mapToObj(index -> (index < end ? models : parts).get(index))
+          .toList();
     }
 
     /** Spoils the obligation of the first part, on whose model the monitor's check relies. */
@@ -82,11 +94,21 @@ public record Argument(Scenario whole, List<Scenario> obligations, Flaw flaw, bo
           switch (flaw) {
             case NONE -> List.of(obligations.getFirst());
             case MODEL_NOT_DISCHARGED -> List.of(Scenario.of(cast, weather));
-            case MODEL_REFINES_ITSELF -> List.of(Scenario.of(Lists.with(cast, 0, model), weather).refining(model), Scenario.of(cast, weather));
-            case NEIGHBOUR_LEFT_OUT -> List.of(Scenario.of(Lists.without(cast, 1), weather).refining(model));
+            case MODEL_REFINES_ITSELF ->
+                List.of(
+                    Scenario.of(Lists.with(cast, 0, model), weather).refining(model),
+                    Scenario.of(cast, weather));
+            case NEIGHBOUR_LEFT_OUT ->
+                List.of(Scenario.of(Lists.without(cast, 1), weather).refining(model));
             case OTHER_NETWORK -> List.of(Scenario.of(cast, weather.on(other)).refining(model));
-            case CRASHES_LEFT_OUT -> List.of(Scenario.of(cast, weather.crashing(List.of(), weather.crashingNodes())).refining(model));
-            case OTHER_REAL_PIECE -> List.of(Scenario.of(Lists.with(cast, 0, impostor(cast.getFirst())), weather).refining(model));
+            case CRASHES_LEFT_OUT ->
+                List.of(
+                    Scenario.of(cast, weather.crashing(List.of(), weather.crashingNodes()))
+                        .refining(model));
+            case OTHER_REAL_PIECE ->
+                List.of(
+                    Scenario.of(Lists.with(cast, 0, impostor(cast.getFirst())), weather)
+                        .refining(model));
             case OTHER_MODEL -> List.of(Scenario.of(cast, weather).refining(impostor(model)));
           };
       var all = new ArrayList<>(instead);
@@ -99,7 +121,8 @@ public record Argument(Scenario whole, List<Scenario> obligations, Flaw flaw, bo
       int index = dice.below(part.roles().size());
       Role role = part.roles().get(index);
       Rule extra = new Rule(0, Trigger.PING, List.of(Effect.Simple.ADVANCE));
-      return part.with(Lists.with(part.roles(), index, role.with(role.kind(), Lists.plus(role.rules(), extra))));
+      return part.with(
+          Lists.with(part.roles(), index, role.with(role.kind(), Lists.plus(role.rules(), extra))));
     }
   }
 }

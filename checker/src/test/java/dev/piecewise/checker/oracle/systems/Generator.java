@@ -42,7 +42,9 @@ public final class Generator {
   }
 
   public Weather weather() {
-    Network network = dice.pick(Network.REORDERING, Network.REORDERING, Network.LOSSY, Network.LOSSY, Network.STICKY);
+    Network network =
+        dice.pick(
+            Network.REORDERING, Network.REORDERING, Network.LOSSY, Network.LOSSY, Network.STICKY);
     List<Crash> kinds = dice.percent(25) ? List.of() : dice.some(List.of(Crash.values()));
     int crashes = kinds.isEmpty() ? 0 : dice.pick(1, 1, 1, 2);
     return new Weather(
@@ -62,9 +64,15 @@ public final class Generator {
     List<Part> outlines = IntStream.range(0, dice.pick(2, 2, 3)).mapToObj(this::outline).toList();
     boolean endless = features.contains(Feature.ENDLESS_TALK) && network != Network.STICKY;
     return outlines.stream()
-        .map(part -> part.with(part.roles().stream()
-            .map(role -> role.with(role.kind(), new Table(outlines, part, role, endless).draw()))
-            .toList()))
+        .map(
+            part ->
+                part.with(
+                    part.roles().stream()
+                        .map(
+                            role ->
+                                role.with(
+                                    role.kind(), new Table(outlines, part, role, endless).draw()))
+                        .toList()))
         .toList();
   }
 
@@ -98,7 +106,8 @@ public final class Generator {
     Interface<Note> front = Interface.of(name, Note.class);
     Interface<Note> back = Interface.of(name + "-back", Note.class);
     if (features.contains(Feature.SHARED_MODELS) && index > 0 && dice.percent(20)) {
-      return new Part(name, true, List.of(role(Kind.SHARED, dice.some(NODES), List.of(front))), List.of());
+      return new Part(
+          name, true, List.of(role(Kind.SHARED, dice.some(NODES), List.of(front))), List.of());
     }
     List<Integer> nodes = dice.percent(10) ? NODES : List.of(dice.pick(NODES));
     Kind kind = index == 0 ? dice.pick(Kind.STARTING, Kind.STARTING, Kind.ACTING) : anyKind();
@@ -120,7 +129,8 @@ public final class Generator {
   }
 
   private Role role(Kind kind, List<Integer> nodes, List<Interface<Note>> faces) {
-    return new Role(kind, faces, nodes, kind != Kind.SHARED && !nodes.isEmpty() && dice.percent(15), List.of());
+    return new Role(
+        kind, faces, nodes, kind != Kind.SHARED && !nodes.isEmpty() && dice.percent(15), List.of());
   }
 
   /** Draws the rules of one role. */
@@ -155,7 +165,9 @@ public final class Generator {
       var rules = new ArrayList<Rule>();
       for (int phase = 0; phase < PHASES; phase++) {
         for (Trigger trigger : Trigger.values()) {
-          for (int percent = oddsOf(phase, trigger); dice.percent(percent); percent = Math.min(percent, 15)) {
+          for (int percent = oddsOf(phase, trigger);
+              dice.percent(percent);
+              percent = Math.min(percent, 15)) {
             rules.add(new Rule(phase, trigger, effects(trigger)));
           }
         }
@@ -200,7 +212,8 @@ public final class Generator {
 
     private List<Effect> anything() {
       if (stores && dice.percent(35)) {
-        List<Effect> write = dice.percent(50) ? List.of(Simple.SAVE_PHASE) : List.of(Simple.FLIP, Simple.SAVE_FLAG);
+        List<Effect> write =
+            dice.percent(50) ? List.of(Simple.SAVE_PHASE) : List.of(Simple.FLIP, Simple.SAVE_FLAG);
         return dice.percent(50) ? write : Lists.plus(write, Simple.SYNC);
       }
       if (!children.isEmpty() && dice.percent(20)) {
@@ -210,16 +223,28 @@ public final class Generator {
         return List.of(Simple.FAIL_IF_FLAG);
       }
       if (role.kind() != Kind.SHARED && dice.percent(20)) {
-        return List.of(dice.pick(Simple.SET_TIMER, Simple.SET_TIMER, Simple.SUSPECT, Simple.SOON, Simple.CANCEL, Simple.STOP));
+        return List.of(
+            dice.pick(
+                Simple.SET_TIMER,
+                Simple.SET_TIMER,
+                Simple.SUSPECT,
+                Simple.SOON,
+                Simple.CANCEL,
+                Simple.STOP));
       }
-      return List.of(dice.percent(25) ? dice.pick(Simple.FLIP, Simple.FLIP, Simple.RETURN_IF_FLAG) : send());
+      return List.of(
+          dice.percent(25) ? dice.pick(Simple.FLIP, Simple.FLIP, Simple.RETURN_IF_FLAG) : send());
     }
 
     private Send send() {
       return new Send(
           dice.percent(25) ? Optional.empty() : Optional.of(dice.pick(addresses)),
           dice.pick(Trigger.PING, Trigger.PONG),
-          dice.pick(Carry.NOTHING, Carry.NOTHING, Carry.ACQUAINTANCE, secret ? Carry.NOTHING : Carry.SELF));
+          dice.pick(
+              Carry.NOTHING,
+              Carry.NOTHING,
+              Carry.ACQUAINTANCE,
+              secret ? Carry.NOTHING : Carry.SELF));
     }
   }
 }

@@ -66,7 +66,8 @@ public class Puppet implements Machine<Note> {
 
   final void offer(Actions actions, String place, UnaryOperator<ModelContext> move) {
     if (!agenda.isEmpty()) {
-      actions.will("later" + place, step -> perform(agenda.removeFirst().effects(), move.apply(step)));
+      actions.will(
+          "later" + place, step -> perform(agenda.removeFirst().effects(), move.apply(step)));
     }
     if (!rulesFor(Trigger.WILL).isEmpty()) {
       actions.will("will" + place, step -> follow(Trigger.WILL, move.apply(step)));
@@ -84,7 +85,9 @@ public class Puppet implements Machine<Note> {
   }
 
   final List<Rule> rulesFor(Trigger trigger) {
-    return rules.stream().filter(rule -> rule.phase() == phase && rule.trigger() == trigger).toList();
+    return rules.stream()
+        .filter(rule -> rule.phase() == phase && rule.trigger() == trigger)
+        .toList();
   }
 
   private void perform(List<Effect> effects, Context context) {
@@ -136,7 +139,8 @@ public class Puppet implements Machine<Note> {
   }
 
   private void create(Create create, Context context) {
-    Ref<Note> made = create.named() ? context.create(create.face(), "named") : context.create(create.face());
+    Ref<Note> made =
+        create.named() ? context.create(create.face(), "named") : context.create(create.face());
     if (!create.secret()) {
       acquaintance = Optional.of(made);
     }

@@ -13,7 +13,11 @@ import java.util.Map;
  * @param prepared whether it starts on a disk with its flag up
  */
 public record Role(
-    Kind kind, List<Interface<Note>> faces, List<Integer> nodes, boolean prepared, List<Rule> rules) {
+    Kind kind,
+    List<Interface<Note>> faces,
+    List<Integer> nodes,
+    boolean prepared,
+    List<Rule> rules) {
   public enum Kind {
     PLAIN,
     STARTING,
@@ -48,6 +52,7 @@ public record Role(
 
   @Override
   public String toString() {
-    return "%n    %s %s on %s%s %s".formatted(kind, faces, nodes, prepared ? " prepared" : "", rules);
+    return "%n    %s %s on %s%s %s"
+        .formatted(kind, faces, nodes, prepared ? " prepared" : "", rules);
   }
 }

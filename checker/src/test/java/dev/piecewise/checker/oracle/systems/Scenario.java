@@ -21,7 +21,8 @@ public record Scenario(
 
   /** Asks only that assertions hold. */
   public static Scenario of(List<Part> parts, Weather weather) {
-    return new Scenario(parts, weather, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+    return new Scenario(
+        parts, weather, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   public Scenario watchedBy(Watch monitor) {
@@ -51,7 +52,8 @@ public record Scenario(
     Weather weather = generator.weather();
     return of(
         generator.parts(weather.network()),
-        weather.holding(dice.pick(1, 2, 3, Weather.UNLIMITED), dice.pick(1, 2, 3, Weather.UNLIMITED)));
+        weather.holding(
+            dice.pick(1, 2, 3, Weather.UNLIMITED), dice.pick(1, 2, 3, Weather.UNLIMITED)));
   }
 
   public static Scenario safety(long seed) {
@@ -62,7 +64,8 @@ public record Scenario(
     Scenario system = of(parts, weather);
     return dice.percent(75)
         ? system.watchedBy(generator.watch(parts, true))
-        : system.avoiding(new Goal.Apart(dice.below(Generator.PHASES + 1), dice.below(Generator.PHASES + 1)));
+        : system.avoiding(
+            new Goal.Apart(dice.below(Generator.PHASES + 1), dice.below(Generator.PHASES + 1)));
   }
 
   public static Scenario progress(long seed, int phases) {

@@ -16,7 +16,11 @@ public record Snapshot(List<Glimpse> machines) {
       return new Glimpse(
           memory.phase(),
           memory.flag(),
-          memory.acquaintance().map(ref -> ref.face().at(ref.node(), ref.isGenerated() ? "?" : ref.name()).toString()).orElse(""));
+          memory
+              .acquaintance()
+              .map(
+                  ref -> ref.face().at(ref.node(), ref.isGenerated() ? "?" : ref.name()).toString())
+              .orElse(""));
     }
 
     @Override
@@ -29,8 +33,16 @@ public record Snapshot(List<Glimpse> machines) {
     return new Snapshot(
         parts.stream()
             .flatMap(part -> part.roles().stream())
-            .flatMap(role -> role.addresses().stream().limit(role.kind() == Kind.SHARED ? 1 : Long.MAX_VALUE))
-            .map(address -> memoryAt.apply(address).map(Glimpse::of).orElse(new Glimpse(Glimpse.GONE, false, "")))
+            .flatMap(
+                role ->
+                    role.addresses().stream()
+                        .limit(role.kind() == Kind.SHARED ? 1 : Long.MAX_VALUE))
+            .map(
+                address ->
+                    memoryAt
+                        .apply(address)
+                        .map(Glimpse::of)
+                        .orElse(new Glimpse(Glimpse.GONE, false, "")))
             .toList());
   }
 }

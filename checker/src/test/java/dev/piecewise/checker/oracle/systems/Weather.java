@@ -24,20 +24,60 @@ public record Weather(
   }
 
   public Weather on(Network other) {
-    return new Weather(other, crashKinds, crashingNodes, crashes, damagedDisks, duplicates, timers, mishaps, inFlight, queued);
+    return new Weather(
+        other,
+        crashKinds,
+        crashingNodes,
+        crashes,
+        damagedDisks,
+        duplicates,
+        timers,
+        mishaps,
+        inFlight,
+        queued);
   }
 
   public Weather crashing(List<Crash> kinds, List<Integer> nodes) {
-    return new Weather(network, kinds, nodes, crashes, damagedDisks, duplicates, timers, mishaps, inFlight, queued);
+    return new Weather(
+        network,
+        kinds,
+        nodes,
+        crashes,
+        damagedDisks,
+        duplicates,
+        timers,
+        mishaps,
+        inFlight,
+        queued);
   }
 
   public Weather holding(int remote, int local) {
-    return new Weather(network, crashKinds, crashingNodes, crashes, damagedDisks, duplicates, timers, mishaps, remote, local);
+    return new Weather(
+        network,
+        crashKinds,
+        crashingNodes,
+        crashes,
+        damagedDisks,
+        duplicates,
+        timers,
+        mishaps,
+        remote,
+        local);
   }
 
   /** Without the bounds that a calm continuation ignores. */
   public Weather calmed() {
-    return new Weather(network, crashKinds, crashingNodes, crashes, damagedDisks, duplicates, UNLIMITED, mishaps, UNLIMITED, UNLIMITED);
+    return new Weather(
+        network,
+        crashKinds,
+        crashingNodes,
+        crashes,
+        damagedDisks,
+        duplicates,
+        UNLIMITED,
+        mishaps,
+        UNLIMITED,
+        UNLIMITED);
   }
 
   /** Whether a step can be refused for the messages that it leaves waiting. */
@@ -47,6 +87,16 @@ public record Weather(
 
   /** With no bound but that on crashes, which is what a plan's claim needs. */
   public Weather unrationed() {
-    return new Weather(network, crashKinds, crashingNodes, crashes, crashes, 0, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);
+    return new Weather(
+        network,
+        crashKinds,
+        crashingNodes,
+        crashes,
+        crashes,
+        0,
+        UNLIMITED,
+        UNLIMITED,
+        UNLIMITED,
+        UNLIMITED);
   }
 }
