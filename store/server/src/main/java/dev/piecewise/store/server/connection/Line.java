@@ -25,7 +25,8 @@ public final class Line {
 
   public sealed interface Output {}
 
-  public record Replies(List<Reply> replies) implements Output {}
+  /** The reply to the oldest call that has none. */
+  public record Replied(Reply reply) implements Output {}
 
   /** No further call begins until the socket says that it has room for more replies. */
   public record AwaitRoom() implements Output {}

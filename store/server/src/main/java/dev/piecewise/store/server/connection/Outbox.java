@@ -5,7 +5,6 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.ArrayList;
-import java.util.List;
 
 /** Replies on their way to the socket, paced so that a client that does not read costs little. */
 final class Outbox {
@@ -33,10 +32,10 @@ final class Outbox {
   }
 
   void flush(Context context) {
-    if (!unsent.isEmpty()) {
-      context.send(socket, new Line.Replies(List.copyOf(unsent)));
-      unsent.clear();
+    for (Reply reply : unsent) {
+      context.send(socket, new Line.Replied(reply));
     }
+    unsent.clear();
     if (!hasRoom() && !awaitingRoom) {
       awaitingRoom = true;
       context.send(socket, new Line.AwaitRoom());

@@ -106,7 +106,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf out = channel.alloc().ioBuffer();
     for (Line.Output output : outputs) {
       switch (output) {
-        case Line.Replies(List<Reply> replies) -> replies.forEach(reply -> answer(reply, out));
+        case Line.Replied(Reply reply) -> answer(reply, out);
         case Line.AwaitRoom _ -> owesRoom = true;
       }
     }

@@ -61,10 +61,9 @@ public final class AnyClient implements Machine<Line.Output>, Spontaneous {
   @Override
   public void receive(Line.Output output, Context context) {
     switch (output) {
-      case Line.Replies(List<Reply> replies) -> {
-        Require.ofSender(replies.size() <= unanswered, "each call gets one reply");
-        unanswered -= replies.size();
-        replies.forEach(reply -> context.mark("reply " + kind(reply)));
+      case Line.Replied(Reply reply) -> {
+        Require.ofSender(--unanswered >= 0, "each call gets one reply");
+        context.mark("reply " + kind(reply));
       }
       case Line.AwaitRoom _ -> {
         Require.ofSender(!owesRoom, "room is asked for once at a time");

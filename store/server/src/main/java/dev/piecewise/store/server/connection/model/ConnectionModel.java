@@ -36,6 +36,9 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
       new TreeMap<>(Comparator.comparing(Ref::toString));
   private final List<Stage> inDoubt = new ArrayList<>();
 
+  /** After a crash a client's calls may go on taking effect, still in their order. */
+  private final List<Conversation> cutOff = new ArrayList<>();
+
   public ConnectionModel(Map<Bytes, Cell> opening) {
     effects = new Effects(opening);
   }
@@ -58,11 +61,17 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
 
   @Override
   public void offer(Actions actions) {
-    conversations.forEach(
-        (address, conversation) -> {
-          offerEffects(address, conversation, actions);
-          offerOutputs(address, conversation, actions);
-        });
+    conversations.forEach((address, conversation) -> offer(address, conversation, actions));
+    for (Conversation conversation : cutOff) {
+      for (int position : conversation.positionsThatMayTakeEffect()) {
+        actions.may(
+            "perform " + position + " of those cut off by crash " + cutOff.indexOf(conversation),
+            _ -> {
+              perform(conversation, position);
+              forgetWhatNobodyHears();
+            });
+      }
+    }
     for (Stage stage : inDoubt.stream().distinct().toList()) {
       actions.may(
           "late " + stage,
@@ -73,77 +82,77 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
     }
   }
 
-  /** A crash needs no step of its own: what it leaves in doubt was doubted just before. */
   @Override
   public void crashed(int node, Crash crash) {
-    conversations.keySet().removeIf(address -> address.node() == node);
-  }
-
-  private void offerEffects(Ref<?> address, Conversation conversation, Actions actions) {
-    for (int index = 0; index < conversation.stages.size(); index++) {
-      int position = index;
-      Stage stage = conversation.stages.get(position);
-      if (stage instanceof Stage.Waiting || stage instanceof Stage.Done) {
-        continue;
-      }
-      String name = " call " + position + " at " + address;
-      actions.will(
-          "perform" + name, _ -> move(conversation, position, perform(conversation, stage)));
-      if (!(stage instanceof Stage.Declining)) {
-        var refused = new Stage.Done(Problems.TRY_AGAIN);
-        actions.mishap("refuse" + name, _ -> move(conversation, position, refused));
-      }
-      if (!(stage instanceof Stage.Ready(Call.Watch _))) {
-        actions.mishap(
-            "doubt" + name,
-            _ -> {
-              abandon(stage);
-              move(conversation, position, new Stage.Done(Problems.IN_DOUBT));
-            });
+    for (Ref<?> address : List.copyOf(conversations.keySet())) {
+      if (address.node() == node) {
+        cutOff.add(conversations.remove(address));
       }
     }
+    forgetWhatNobodyHears();
   }
 
-  private static void offerOutputs(Ref<?> address, Conversation conversation, Actions actions) {
-    var ready = new ArrayList<Reply>();
-    for (Stage stage : conversation.stages) {
-      if (!(stage instanceof Stage.Done(Reply reply))) {
-        break;
-      }
-      ready.add(reply);
-      List<Reply> replies = List.copyOf(ready);
-      actions.will(
-          "reply to " + replies.size() + " at " + address,
-          context -> {
-            conversation.stages.subList(0, replies.size()).clear();
-            tell(address, new Line.Replies(replies), context);
-          });
+  private void forgetWhatNobodyHears() {
+    cutOff.forEach(conversation -> conversation.stages.removeIf(Stage.Done.class::isInstance));
+    cutOff.removeIf(conversation -> conversation.stages.isEmpty());
+  }
+
+  private void offer(Ref<?> address, Conversation conversation, Actions actions) {
+    for (int position : conversation.positionsThatMayTakeEffect()) {
+      actions.will("perform " + position + " at " + address, _ -> perform(conversation, position));
+    }
+    if (!conversation.stages.isEmpty()) {
+      offerReplies(address, conversation, actions);
     }
     if (!conversation.awaitsRoom) {
       actions.may(
           "await room at " + address,
           context -> {
             conversation.awaitsRoom = true;
-            tell(address, new Line.AwaitRoom(), context);
+            context.at(address).send(address.as(Line.SOCKET), new Line.AwaitRoom());
           });
     }
   }
 
-  private Stage perform(Conversation conversation, Stage stage) {
+  private void perform(Conversation conversation, int position) {
+    Stage stage = conversation.stages.get(position);
     if (stage instanceof Stage.Ready(Call.Watch(List<Bytes> keys))) {
       conversation.watch(keys, effects::version);
-      return new Stage.Done(Reply.OK);
+      conversation.stages.set(position, new Stage.Done(Reply.OK));
+    } else {
+      conversation.stages.set(position, effects.perform(stage));
     }
-    return effects.perform(stage);
-  }
-
-  private static void move(Conversation conversation, int position, Stage next) {
-    conversation.stages.set(position, next);
     conversation.advance();
   }
 
-  private static void tell(Ref<?> address, Line.Output output, ModelContext context) {
-    context.at(address).send(address.as(Line.SOCKET), output);
+  /** A failure is chosen only here, where it shows, which keeps the model's hidden states few. */
+  private void offerReplies(Ref<?> address, Conversation conversation, Actions actions) {
+    Stage oldest = conversation.stages.getFirst();
+    if (oldest instanceof Stage.Done done) {
+      actions.will("reply at " + address, context -> reply(address, done.reply(), context));
+    } else if (!(oldest instanceof Stage.Declining)) {
+      actions.mishap(
+          "refuse at " + address, context -> reply(address, Problems.TRY_AGAIN, context));
+    }
+    boolean doubtable =
+        oldest instanceof Stage.Done done
+            ? done.doubtable()
+            : !(oldest instanceof Stage.Ready(Call.Watch _));
+    if (doubtable) {
+      actions.mishap(
+          "doubt at " + address,
+          context -> {
+            abandon(oldest);
+            reply(address, Problems.IN_DOUBT, context);
+          });
+    }
+  }
+
+  private void reply(Ref<?> address, Reply reply, ModelContext context) {
+    Conversation conversation = conversations.get(address);
+    conversation.stages.removeFirst();
+    conversation.advance();
+    context.at(address).send(address.as(Line.SOCKET), new Line.Replied(reply));
   }
 
   private void abandon(Stage stage) {

@@ -5,11 +5,11 @@ import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** One client's unanswered calls, whose turn it is, and the state of its MULTI and WATCH. */
 final class Conversation {
@@ -41,6 +41,14 @@ final class Conversation {
         }
       }
     }
+  }
+
+  List<Integer> positionsThatMayTakeEffect() {
+    return IntStream.range(0, stages.size())
+        .filter(position -> !(stages.get(position) instanceof Stage.Waiting))
+        .filter(position -> !(stages.get(position) instanceof Stage.Done))
+        .boxed()
+        .toList();
   }
 
   void watch(List<Bytes> keys, ToLongFunction<Bytes> version) {
@@ -90,7 +98,8 @@ final class Conversation {
     if (!unprotected.isEmpty()) {
       return new Stage.Done(Problems.TRY_AGAIN);
     }
-    var versions = Collections.unmodifiableSortedMap(new TreeMap<>(watched));
+    List<Stage.Watch> versions =
+        watched.keySet().stream().map(key -> new Stage.Watch(key, watched.get(key))).toList();
     return new Stage.Transaction(versions, List.copyOf(queued));
   }
 

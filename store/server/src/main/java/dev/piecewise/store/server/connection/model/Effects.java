@@ -36,8 +36,8 @@ final class Effects {
       case Stage.Ready(Call.Concurrent(Command.Status(Bytes id))) -> answered(store.status(id));
       case Stage.Declining(Command.RunOnce transaction, Answer decline) ->
           answered(store.refusal(transaction).orElseGet(() -> store.record(transaction, decline)));
-      case Stage.Ready(Call call) -> new Stage.Done(runAlone(call));
-      case Stage.Transaction transaction -> new Stage.Done(exec(transaction));
+      case Stage.Ready(Call call) -> new Stage.Done(runAlone(call), true);
+      case Stage.Transaction transaction -> new Stage.Done(exec(transaction), true);
       case Stage.Waiting _, Stage.Done _ -> throw new IllegalStateException(stage.toString());
     };
   }
@@ -54,7 +54,7 @@ final class Effects {
   }
 
   private static Stage answered(Answer answer) {
-    return new Stage.Done(Answers.ofTransaction(answer));
+    return new Stage.Done(Answers.ofTransaction(answer), true);
   }
 
   private Reply runAlone(Call call) {
@@ -65,8 +65,7 @@ final class Effects {
   }
 
   private Reply exec(Stage.Transaction transaction) {
-    if (transaction.watched().entrySet().stream()
-        .anyMatch(watch -> version(watch.getKey()) != watch.getValue())) {
+    if (transaction.watched().stream().anyMatch(watch -> version(watch.key()) != watch.version())) {
       return Reply.Null.ARRAY;
     }
     for (Call call : transaction.calls()) {

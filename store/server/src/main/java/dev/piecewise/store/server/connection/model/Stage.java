@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.List;
-import java.util.SortedMap;
 
 /** How far a call has come. */
 sealed interface Stage {
@@ -17,10 +16,17 @@ sealed interface Stage {
   record Ready(Call call) implements Stage {}
 
   /** An EXEC that may take effect now, with the version that each watched key had. */
-  record Transaction(SortedMap<Bytes, Long> watched, List<Call> calls) implements Stage {}
+  record Transaction(List<Watch> watched, List<Call> calls) implements Stage {}
 
   /** A TXN that was found false, which binds its id only once that is on record. */
   record Declining(Command.RunOnce transaction, Answer decline) implements Stage {}
 
-  record Done(Reply reply) implements Stage {}
+  /** Only a call that needed the store can still be answered INDOUBT. */
+  record Done(Reply reply, boolean doubtable) implements Stage {
+    Done(Reply reply) {
+      this(reply, false);
+    }
+  }
+
+  record Watch(Bytes key, long version) {}
 }

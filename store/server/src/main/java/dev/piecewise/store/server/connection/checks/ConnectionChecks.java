@@ -1,0 +1,190 @@
+package dev.piecewise.store.server.connection.checks;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.StoreModel;
+import dev.piecewise.store.server.connection.ConnectionSettings;
+import dev.piecewise.store.server.connection.model.AnyClient;
+import dev.piecewise.store.server.connection.model.AnyClient.Habits;
+import dev.piecewise.store.server.connection.model.ConnectionPieces;
+import dev.piecewise.store.server.connection.model.Pacing;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Two real connections on the store's model. The first client tries one feature at a time, and the
+ * second reads and writes the same keys behind its back. Deep searches mix everything.
+ */
+public final class ConnectionChecks implements Suite {
+  private static final List<Ref<Store.Request>> COORDINATORS =
+      List.of(Store.COORDINATOR.at(0), Store.COORDINATOR.at(1));
+  private static final Map<Bytes, Cell> KEYS =
+      Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT);
+
+  /** Batches of three operations, two TXN calls at a time, and room for about four replies. */
+  private static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 2, 64, 1);
+
+  private static final Faults FAULTS =
+      Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
+  private static final Bounds SMALL = Bounds.standard().mishaps(1);
+  private static final Bounds LARGE = Bounds.standard().mishaps(4).crashes(3);
+
+  private static final List<Habits> PIPELINES =
+      List.of(
+          Habits.of(3, 3, "SET a x", "INCR a", "INCR b", "GET b", "PING"),
+          Habits.of(1, 1, "MGET a b", "SET a 1", "MSET a 1 b x"));
+
+  private static final List<Habits> CONTROL_WORDS =
+      List.of(
+          Habits.of(
+              5, 2, "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"),
+          Habits.of(0, 0));
+
+  private static final List<Habits> WATCHES =
+      List.of(
+          Habits.of(3, 3, "WATCH a", "WATCH a b", "SET a 1", "MULTI; INCR b; GET a; EXEC"),
+          Habits.of(1, 2, "SET a 1; DEL a", "SET b x", "DEL a"));
+
+  private static final List<Habits> GUESSES =
+      List.of(
+          Habits.of(
+              1,
+              1,
+              "MULTI; MSETNX a x b y; INCR a; EXEC",
+              "MULTI; MSETNX b 1; GETDEL b; MSETNX a 2 b 2; EXEC",
+              "WATCH a; MULTI; MSETNX b 1; EXEC",
+              "MSETNX a 1 b 1"),
+          Habits.of(3, 1, "SET b 5", "DEL b", "SET a 5"));
+
+  private static final List<Habits> TRANSACTIONS =
+      List.of(
+          Habits.of(3, 3, "TXN t ADD a 1", "TXN u ADDMIN a -1 0", "TXN.STATUS t", "GET a"),
+          Habits.of(1, 1, "TXN t ADD a 1", "TXN t ADD b 1"));
+
+  private static final String[] EVERYTHING = {
+    "SET a x; INCR a; GET b",
+    "INCR b; INCR a",
+    "SET a 1",
+    "DEL a b",
+    "MGET a b",
+    "GETDEL b",
+    "WATCH a",
+    "WATCH b; GET b",
+    "UNWATCH",
+    "MULTI; PING",
+    "EXEC",
+    "DISCARD",
+    "MULTI; INCR a; INCR b; EXEC",
+    "MULTI; MSETNX a x b y; INCR a; EXEC",
+    "MSETNX a 1 b 1",
+    "TXN t ADD a 1; TXN u ADDMIN a -1 0",
+    "TXN v IFABSENT b SET b 1; TXN.STATUS u",
+    "INCRBY a x",
+    "NO"
+  };
+
+  private static final List<Habits> MIXED =
+      List.of(Habits.of(12, 3, EVERYTHING), Habits.of(12, 1, EVERYTHING));
+
+  private static final List<Habits> BRIEF =
+      List.of(Habits.of(2, 1, EVERYTHING), Habits.of(3, 1, "MGET a b", "SET a 1", "TXN t ADD a 1"));
+
+  private static final List<Habits> AROUND_A_CRASH =
+      List.of(
+          Habits.of(
+              1,
+              1,
+              "INCR a; INCR b",
+              "MULTI; INCR a; INCR b; EXEC",
+              "TXN t ADD a 1; TXN u ADD b 1"),
+          Habits.of(2, 1, "MGET a b"));
+
+  private static final List<Habits> ANY_CALL =
+      List.of(
+          Habits.of(
+              3,
+              4,
+              "INCR a; INCR a",
+              "SET a x",
+              "TXN t ADD a 1",
+              "DBSIZE",
+              "WATCH a",
+              "MULTI; MSETNX a 1; EXEC"),
+          Habits.of(1, 1, "FLUSHALL", "SET a 1"));
+
+  @Override
+  public List<Check> checks() {
+    Search small = Search.exhaustive(SMALL);
+    return List.of(
+        pacing("connection.paced", ANY_CALL, small),
+        pacing("connection.paced.deep", MIXED, Search.deep(LARGE, 20_000, 300))
+            .reaches("three crashes", view -> view.crashes() >= 3),
+        refinement("pipelines", PIPELINES, small)
+            .reachesMark("went on after a decline", "went on", "reply ERR", "reply INDOUBT"),
+        refinement("multi", CONTROL_WORDS, small)
+            .reachesMark("reply EXECABORT", "reply array", "reply touched"),
+        refinement("watch", WATCHES, small)
+            .reachesMark("reply touched", "reply array", "reply TRYAGAIN"),
+        refinement("msetnx", GUESSES, small)
+            .reachesMark("went on after a decline", "reply EXECABORT", "reply array"),
+        refinement("txn", TRANSACTIONS, small)
+            .reachesMark("reply COMMITTED", "reply DECLINED 0", "reply IDREUSED", "reply UNKNOWN"),
+        refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
+            .reaches("a crash", view -> view.crashes() == 1),
+        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))
+            .reachesMark("reply touched", "went on after a decline", "reply DECLINED 0"),
+        // Each write in doubt multiplies the model's states, so the two causes are tried apart.
+        refinement("deep.refusals", MIXED, Search.deep(LARGE.crashes(0).mishaps(2), 128, 100))
+            .reachesMark("reply touched", "went on after a decline", "reply INDOUBT"),
+        refinement("deep.crashes", BRIEF, Search.deep(LARGE.mishaps(0), 100, 80))
+            .reaches("three crashes", view -> view.crashes() >= 3),
+        progress("connection.answers", ANY_CALL, small),
+        progress("connection.answers.deep", MIXED, Search.deep(LARGE, 5_000, 300))
+            .reaches("three crashes", view -> view.crashes() >= 3));
+  }
+
+  private static Piece onTheStoreModel() {
+    return ConnectionPieces.real(COORDINATORS, TINY)
+        .and(Piece.model("store model").share(() -> new StoreModel(KEYS, false), COORDINATORS));
+  }
+
+  private static Check pacing(String name, List<Habits> habits, Search search) {
+    return Check.named(name)
+        .of(
+            onTheStoreModel()
+                .and(ConnectionPieces.anyClients(COORDINATORS, habits))
+                .watchedBy("the connection paces itself", () -> new Pacing(0, TINY)))
+        .faults(FAULTS)
+        .reachesMark("asked for room", "reply TRYAGAIN")
+        .search(search);
+  }
+
+  private static Check refinement(String name, List<Habits> habits, Search search) {
+    return Check.named("connection.refines." + name)
+        .of(onTheStoreModel().hide(Store.COORDINATOR, Store.CLIENT))
+        .refines(ConnectionPieces.model(COORDINATORS, KEYS))
+        .within(ConnectionPieces.anyClients(COORDINATORS, habits))
+        .faults(FAULTS)
+        .search(search);
+  }
+
+  private static Check progress(String name, List<Habits> habits, Search search) {
+    return Check.named(name)
+        .of(onTheStoreModel().and(ConnectionPieces.anyClients(COORDINATORS, habits)))
+        .faults(FAULTS)
+        .reachesMark("asked for room", "went on after a decline")
+        .finishes(
+            "every call is answered",
+            view -> view.all(AnyClient.class).stream().allMatch(AnyClient::isAnswered))
+        .search(search);
+  }
+}

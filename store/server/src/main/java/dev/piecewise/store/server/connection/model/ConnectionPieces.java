@@ -1,0 +1,48 @@
+package dev.piecewise.store.server.connection.model;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.connection.Connection;
+import dev.piecewise.store.server.connection.ConnectionSettings;
+import dev.piecewise.store.server.connection.Line;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Connections, their model and their clients, as pieces for checks. Each takes a list of
+ * coordinators, on different nodes, and puts one machine beside each.
+ */
+public final class ConnectionPieces {
+  private ConnectionPieces() {}
+
+  public static Piece real(List<Ref<Store.Request>> coordinators, ConnectionSettings settings) {
+    return Piece.real("connection")
+        .<Object>bind(
+            self -> new Connection(self.as(Line.SOCKET), self.as(Store.COORDINATOR), settings),
+            Line.CONNECTION,
+            Store.CLIENT)
+        .start(beside(coordinators, Line.CONNECTION).toArray(Ref<?>[]::new));
+  }
+
+  public static Piece model(List<Ref<Store.Request>> coordinators, Map<Bytes, Cell> opening) {
+    return Piece.model("connection model")
+        .share(() -> new ConnectionModel(opening), beside(coordinators, Line.CONNECTION));
+  }
+
+  /** Each client has the habits at its coordinator's index. */
+  public static Piece anyClients(
+      List<Ref<Store.Request>> coordinators, List<AnyClient.Habits> habits) {
+    List<Ref<?>> sockets = beside(coordinators, Line.SOCKET);
+    return Piece.model("any Redis client")
+        .bind(self -> new AnyClient(habits.get(sockets.indexOf(self))), Line.SOCKET)
+        .start(sockets.toArray(Ref<?>[]::new));
+  }
+
+  private static List<Ref<?>> beside(List<Ref<Store.Request>> coordinators, Interface<?> face) {
+    return coordinators.stream().<Ref<?>>map(coordinator -> coordinator.as(face)).toList();
+  }
+}

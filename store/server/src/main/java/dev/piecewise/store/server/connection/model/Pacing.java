@@ -1,0 +1,70 @@
+package dev.piecewise.store.server.connection.model;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.command.Problems;
+import dev.piecewise.store.server.connection.ConnectionSettings;
+import dev.piecewise.store.server.connection.Line;
+import dev.piecewise.store.server.resp.Reply;
+
+/**
+ * The promises of one node's connection that its replies alone do not show: it bounds its work, it
+ * waits for a client that does not read, and it refuses nothing of its own accord.
+ */
+public final class Pacing implements Monitor {
+  private final int node;
+  private final ConnectionSettings settings;
+  private int open;
+  private boolean openIsExclusive;
+  private long unreadBytes;
+  private boolean mayRefuse;
+
+  public Pacing(int node, ConnectionSettings settings) {
+    this.node = node;
+    this.settings = settings;
+  }
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Sent sent when sent.to().node() == node -> sent(sent.message());
+      case Event.Delivered delivered when delivered.to().node() == node ->
+          delivered(delivered.message());
+      case Event.Crashed crashed when crashed.node() == node -> {
+        open = 0;
+        openIsExclusive = false;
+        unreadBytes = 0;
+        mayRefuse = false;
+      }
+      default -> {}
+    }
+  }
+
+  private void sent(Object message) {
+    if (message instanceof Store.Request(_, _, Command command)) {
+      boolean exclusive =
+          !(command instanceof Command.RunOnce || command instanceof Command.Status);
+      Require.that(open == 0 || !(exclusive || openIsExclusive), "only TXN calls run together");
+      Require.that(++open <= settings.concurrentCalls(), "open requests are bounded");
+      Require.that(unreadBytes < settings.replyBytes(), "no request while the socket lacks room");
+      openIsExclusive = exclusive;
+    } else if (message instanceof Line.Replied(Reply reply)) {
+      Require.that(mayRefuse || !reply.equals(Problems.TRY_AGAIN), "TRYAGAIN has a cause");
+      unreadBytes = Math.min(settings.replyBytes(), unreadBytes + Reply.weight(reply));
+    }
+  }
+
+  private void delivered(Object message) {
+    if (message instanceof Store.Reply(_, Answer answer)) {
+      open--;
+      openIsExclusive = false;
+      mayRefuse |= !(answer instanceof Answer.Committed);
+    } else if (message instanceof Line.Room) {
+      unreadBytes = 0;
+    }
+  }
+}
