@@ -1,0 +1,144 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow.Stance;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Any number of coordinators that keep their side of the contract, and no more: they send each
+ * request to any replica at any time, heed no hints, and may stop for good at any point. All that
+ * they promise is to decide by the votes.
+ */
+public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
+  /**
+   * How much it does.
+   *
+   * @param copies how often each request may be sent
+   * @param withdraws whether it may give up on an attempt
+   * @param persists whether it also resends each request until it is answered
+   */
+  public record Habits(int copies, boolean withdraws, boolean persists) {}
+
+  private final ShardMap map;
+  private final Habits habits;
+  private final List<Call> calls = new ArrayList<>();
+
+  /** What it has sent to one shard about one attempt, and what it has heard. */
+  private static final class Call {
+    final Attempt attempt;
+    final Errand.Routed routed;
+    int requests;
+    int decisions;
+    boolean withdrawn;
+    boolean answered;
+    Stance stance;
+
+    Call(Attempt attempt, Errand.Routed routed) {
+      this.attempt = attempt;
+      this.routed = routed;
+    }
+  }
+
+  public AnyCoordinator(Ref<Shard.Reply> self, ShardMap map, List<Errand> errands, Habits habits) {
+    this.map = map;
+    this.habits = habits;
+    for (int number = 0; number < errands.size(); number++) {
+      var attempt = new Attempt(errands.get(number).stamp(), self.node(), number);
+      errands.get(number).requests(attempt, self).forEach(it -> calls.add(new Call(attempt, it)));
+    }
+  }
+
+  public boolean isAnswered() {
+    return calls.stream().allMatch(call -> call.answered);
+  }
+
+  /** How many attempts across shards it knows to have committed. */
+  public long commits() {
+    return calls.stream()
+        .filter(call -> partsOf(call).size() > 1 && allSay(partsOf(call), Stance.YES))
+        .map(call -> call.attempt)
+        .distinct()
+        .count();
+  }
+
+  @Override
+  public void receive(Shard.Reply reply, Context context) {
+    switch (reply) {
+      case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), Stance.of(voted.vote()));
+      case Shard.Forgotten forgotten -> heard(forgotten.attempt(), forgotten.slot(), null);
+      case Shard.Keys keys -> heard(keys.attempt(), null, null);
+      case Shard.Counted counted -> heard(counted.attempt(), null, null);
+      case Shard.Hint _ -> {}
+    }
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    for (Call call : calls) {
+      String name = call.attempt + " at slot " + call.routed.slot();
+      if (habits.persists() && !call.answered) {
+        actions.will("ask for " + name, context -> send(call, call.routed.request(), context));
+      } else if (call.requests < habits.copies()) {
+        actions.may("ask for " + name, context -> ask(call, context));
+      }
+      if (call.routed.request() instanceof Shard.Prepare prepare) {
+        if (habits.withdraws() && !call.withdrawn && call.requests > 0 && !call.answered) {
+          actions.may("withdraw " + name, context -> withdraw(call, prepare, context));
+        }
+        if (prepare.slots().size() > 1 && call.decisions < habits.copies() && isDecided(call)) {
+          actions.may("decide " + name, context -> decide(call, context));
+        }
+      }
+    }
+  }
+
+  private void ask(Call call, Context context) {
+    call.requests++;
+    send(call, call.routed.request(), context);
+  }
+
+  private void withdraw(Call call, Shard.Prepare prepare, Context context) {
+    call.withdrawn = true;
+    send(call, new Shard.Withdraw(call.attempt, call.routed.slot(), prepare.client()), context);
+  }
+
+  private void decide(Call call, Context context) {
+    call.decisions++;
+    send(call, new Shard.Decide(call.attempt, allSay(partsOf(call), Stance.YES)), context);
+  }
+
+  private void send(Call call, Shard.Request request, Context context) {
+    ShardMap.Owner owner = map.ownerOf(call.routed.slot());
+    context.send(Shard.at(context.choose(owner.nodes()), owner.shard()), request);
+  }
+
+  private void heard(Attempt attempt, Integer slot, Stance stance) {
+    for (Call call : calls) {
+      if (call.attempt.equals(attempt) && (slot == null || slot == call.routed.slot())) {
+        call.answered = true;
+        call.stance = stance == null ? call.stance : stance;
+      }
+    }
+  }
+
+  private boolean isDecided(Call call) {
+    return partsOf(call).stream().anyMatch(part -> part.stance == Stance.NO)
+        || partsOf(call).stream().allMatch(part -> part.stance != null);
+  }
+
+  private List<Call> partsOf(Call call) {
+    return calls.stream().filter(other -> other.attempt.equals(call.attempt)).toList();
+  }
+
+  private static boolean allSay(List<Call> parts, Stance stance) {
+    return parts.stream().allMatch(part -> part.stance == stance);
+  }
+}

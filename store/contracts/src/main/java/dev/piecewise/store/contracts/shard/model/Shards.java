@@ -1,0 +1,49 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The pieces that checks of shards, and of their coordinators, are put together from. */
+public final class Shards {
+  private Shards() {}
+
+  /** Stands in for one shard, which starts with those of the {@code cells} that are its own. */
+  public static Piece model(ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging) {
+    var addresses = new ArrayList<Ref<?>>();
+    for (int node : map.rangesOf(shard).getFirst().owner().nodes()) {
+      addresses.add(Shard.at(node, shard));
+      addresses.add(Fellow.at(node, shard));
+    }
+    return Piece.model("shard model").share(() -> new ShardModel(map, shard, cells, aging), addresses);
+  }
+
+  /** Stands in for every shard of a map, while time stands still. */
+  public static Piece models(ShardMap map, Map<Bytes, Cell> cells) {
+    return map.owners().stream()
+        .map(owner -> model(map, owner.shard(), cells, ShardModel.Aging.NONE))
+        .reduce(Piece::and)
+        .orElseThrow();
+  }
+
+  /** Stands in for all coordinators. Its node must hold no shard, and never crash. */
+  public static Piece anyCoordinator(
+      int node, ShardMap map, List<Errand> errands, AnyCoordinator.Habits habits) {
+    Ref<Shard.Reply> address = Shard.CLIENT.at(node);
+    return Piece.model("any coordinator")
+        .bind(_ -> new AnyCoordinator(address, map, errands, habits), Shard.CLIENT)
+        .start(address);
+  }
+
+  /** All the shards of a map, real or model, held to their promises. */
+  public static Piece promising(Piece shards) {
+    return shards.watchedBy("one vote", OneVote::new).watchedBy("each id once", EachIdOnce::new);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Stored;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What the checks ask of the real shards' tables and leaders. */
+final class Books {
+  private Books() {}
+
+  static boolean noneOverdrawn(View view) {
+    return balances(cells(view)).allMatch(balance -> balance >= 0);
+  }
+
+  /** Fails if an attempt was applied on one shard and not on another, or twice. */
+  static boolean moneyIsConserved(View view) {
+    return rows(view, Stored.Undecided.class).findAny().isPresent()
+        || balances(cells(view)).sum() == balances(Workloads.OPENING.values().stream()).sum();
+  }
+
+  static boolean noKeyIsLocked(View view) {
+    return isQuiet(view)
+        && rows(view, Stored.Undecided.class).findAny().isEmpty()
+        && view.all(Participant.class).stream().allMatch(it -> it.status().undecided() == 0);
+  }
+
+  static boolean everyVoteIsForgotten(View view) {
+    return isQuiet(view) && rows(view, Stored.Cast.class).findAny().isEmpty();
+  }
+
+  static boolean twoServeOneShard(View view) {
+    return view.all(Participant.class).stream().filter(it -> it.status().serving()).count()
+        > view.all(TableModel.class).size();
+  }
+
+  static int mostUndecided(View view) {
+    return view.all(Participant.class).stream()
+        .mapToInt(participant -> participant.status().undecided())
+        .max()
+        .orElse(0);
+  }
+
+  /** The latest generation that any leader has asked its table to write. */
+  static long generation(View view) {
+    Stream<Object> open =
+        view.all(TableModel.class).stream()
+            .flatMap(table -> table.open().stream())
+            .flatMap(write -> write.changes().stream())
+            .flatMap(change -> change instanceof Disk.Put put ? Stream.of(put.value()) : null);
+    return Stream.concat(open, rows(view, Object.class))
+        .mapToLong(value -> value instanceof Stored.Generation it ? it.number() : 0)
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean isQuiet(View view) {
+    return view.inFlight() == 0
+        && view.all(TableModel.class).stream().allMatch(table -> table.open().isEmpty());
+  }
+
+  private static Stream<Cell> cells(View view) {
+    return rows(view, Stored.Data.class).map(Stored.Data::cell);
+  }
+
+  private static LongStream balances(Stream<Cell> cells) {
+    return cells.mapToLong(cell -> Meaning.number(cell).orElseThrow());
+  }
+
+  private static <T> Stream<T> rows(View view, Class<T> type) {
+    return view.all(TableModel.class).stream()
+        .flatMap(table -> table.committed().rows().stream())
+        .map(Disk.Row::value)
+        .filter(type::isInstance)
+        .map(type::cast);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Settings;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The real participant as a piece, with settings small enough for a search to run into. */
+public final class Participants {
+  /** The checker fires timers at any time, so their lengths mean nothing here. */
+  private static final Duration ANY = Duration.ofMillis(1);
+
+  /** The fewest states: no limit is met, and no advice is given unasked. */
+  public static final Settings PLAIN =
+      new Settings(
+          new Settings.Limits(64, 1 << 20, 64, 1 << 20, 1, 0),
+          new Settings.Patience(ANY, 1, 1, 2),
+          ANY,
+          Optional.empty());
+
+  /** A handful of requests meets every limit. */
+  public static final Settings TIGHT =
+      new Settings(
+          new Settings.Limits(8, 1 << 20, 2, 200, 1, 1),
+          new Settings.Patience(ANY, 2, 2, 6),
+          ANY,
+          Optional.empty());
+
+  private Participants() {}
+
+  /** The same settings, with ids and deleted keys kept for one generation. */
+  public static Settings aging(Settings settings) {
+    return new Settings(
+        settings.limits(),
+        settings.patience(),
+        settings.forgettingPeriod(),
+        Optional.of(new Settings.Retention(ANY, 1, ANY)));
+  }
+
+  /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
+  public static Piece real(ShardMap map, int shard, Settings settings) {
+    Piece piece =
+        Piece.real("participant")
+            .bind(
+                _ -> new Participant(map, shard, settings),
+                Shard.REPLICA,
+                Fellow.SHARD,
+                Table.CLIENT);
+    for (int node : map.rangesOf(shard).getFirst().owner().nodes()) {
+      piece = piece.start(Shard.at(node, shard));
+    }
+    return piece;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Decimal;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.model.Errand;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the coordinators ask for. The first of two or three even shards is the one under test. */
+final class Workloads {
+  // By their slots, these are on the first shard of two or three.
+  private static final Bytes HERE = Bytes.of("b");
+  private static final Bytes ALSO_HERE = Bytes.of("f");
+  private static final Bytes UNSET = Bytes.of("j");
+  private static final Bytes ID = Bytes.of("n");
+
+  /** On the last shard. */
+  private static final Bytes THERE = Bytes.of("a");
+
+  /** On the middle shard of three. */
+  private static final Bytes BETWEEN = Bytes.of("c");
+
+  static final Map<Bytes, Cell> OPENING =
+      Map.of(HERE, number(2), ALSO_HERE, number(1), THERE, number(2), BETWEEN, number(0));
+
+  static final long DEADLINE_MILLIS = 5;
+
+  static final List<Errand> ONE_TRANSFER = List.of(transfer(0, 0, HERE, THERE, 1));
+
+  /** Each needs both keys to itself, so they can deadlock. */
+  static final List<Errand> TWO_CONFLICTING = List.of(increments(0), increments(1));
+
+  /** Together they would overdraw. */
+  static final List<Errand> TWO_DEBITS =
+      List.of(transfer(0, 0, HERE, THERE, 1), transfer(0, 1, HERE, THERE, 2));
+
+  static final List<Errand> WRITE_AND_READ =
+      List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), read(new Op.Get(HERE)));
+
+  /** Three shards, and money only moves. Two pairs of attempts share an id. */
+  static final List<Errand> BANK =
+      List.of(
+          transfer(0, 3, HERE, THERE, 1),
+          transfer(0, 1, HERE, BETWEEN, 2),
+          transfer(1, 2, THERE, HERE, 2),
+          transfer(2, 0, HERE, THERE, 1),
+          transact(1, 5, Part.of(debit(HERE, 1), new Op.Add(ALSO_HERE, 1))),
+          payment(0),
+          payment(2),
+          transact(1, 6, Part.of(new Op.Get(HERE)), Part.of(new Op.Get(THERE))),
+          read(new Op.Get(HERE)),
+          read(new Op.Get(HERE), new Op.Get(ALSO_HERE)),
+          read(new Op.Get(THERE)));
+
+  /** Two shards, and every way to hold a key. */
+  static final List<Errand> CONTENTION =
+      List.of(
+          increments(2),
+          increments(1),
+          transfer(1, 0, HERE, THERE, 3),
+          transact(1, 3, Part.of(new Op.Add(HERE, 1), debit(HERE, 2)), Part.of(new Op.Get(THERE))),
+          transact(0, 4, Part.of(new Op.Get(HERE), debit(ALSO_HERE, 1)), Part.of(new Op.Add(THERE, 1))),
+          transact(2, 5, Part.of(new Op.Increment(ALSO_HERE, -1))),
+          read(new Op.Get(HERE)),
+          read(new Op.Get(ALSO_HERE)));
+
+  /** Two shards: keys come and go under scans and counts. */
+  static final List<Errand> SURVEYS =
+      List.of(
+          transact(0, 0, Part.of(new Op.Set(UNSET, ID)), Part.of(new Op.Get(THERE))),
+          transact(0, 1, Part.of(new Op.Delete(HERE)), Part.of(new Op.Get(THERE))),
+          transact(0, 2, Part.of(new Op.Delete(ALSO_HERE))),
+          new Errand.Scan(0, 1),
+          new Errand.Scan(Cursors.of(HERE), 1),
+          new Errand.Count(0));
+
+  /** Two shards: an id is retried, and a key is watched while it comes and goes, as time passes. */
+  static final List<Errand> LONG_LIVED =
+      List.of(
+          transact(0, 0, claiming(Outcome.COMMITTED), Part.of(new Op.Add(THERE, 1))),
+          transact(1, 0, claiming(1)),
+          new Errand.Read(claiming(Outcome.COMMITTED)),
+          transact(0, 1, Part.of(new Op.Set(UNSET, ID), new Op.Delete(UNSET))),
+          transact(1, 2, Part.of(new Op.Add(UNSET, 1)), Part.of(new Op.Get(THERE))),
+          read(new Op.Version(UNSET)),
+          read(new Op.IfVersion(UNSET, 0)));
+
+  private Workloads() {}
+
+  private static Errand transfer(long stamp, long age, Bytes from, Bytes to, long amount) {
+    return transact(stamp, age, Part.of(debit(from, amount)), Part.of(new Op.Add(to, amount)));
+  }
+
+  /** One transaction with an id, across three shards, tried at this time. */
+  private static Errand payment(long stamp) {
+    return transact(
+        stamp,
+        4,
+        claiming(Outcome.COMMITTED),
+        Part.of(debit(THERE, 1)),
+        Part.of(new Op.Add(BETWEEN, 1)));
+  }
+
+  private static Errand increments(long age) {
+    return transact(0, age, Part.of(new Op.Increment(HERE, 1)), Part.of(new Op.Increment(THERE, -1)));
+  }
+
+  private static Errand transact(long stamp, long age, Part... parts) {
+    return new Errand.Transact(stamp, age, List.of(parts));
+  }
+
+  private static Errand read(Op... ops) {
+    return new Errand.Read(Part.of(ops));
+  }
+
+  private static Part claiming(int declinedAt) {
+    var claim = new Part.Claim(ID, new Outcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
+    return new Part(Optional.of(claim), List.of());
+  }
+
+  private static Op debit(Bytes key, long amount) {
+    return new Op.Add(key, -amount, 0);
+  }
+
+  private static Cell number(long value) {
+    return Cell.ABSENT.holding(Decimal.format(value));
+  }
+}
