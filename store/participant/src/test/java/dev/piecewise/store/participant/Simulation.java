@@ -1,0 +1,158 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+
+/**
+ * Runs machines in virtual time, without faults and on infinitely fast processors. The checker says
+ * what can happen; this says how long queues get when links and commits take what they usually do.
+ */
+final class Simulation {
+  /** One way between nodes, with up to half as much again at random. */
+  static final long LINK_MICROS = 500;
+
+  /** Between the threads of a node, and for {@link Context#soon}. */
+  private static final long HOP_MICROS = 50;
+
+  private record Event(long atMicros, long order, Runnable action) {}
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
+  private final Map<Ref<?>, Host> hosts = new HashMap<>();
+  private final Map<String, Long> marks = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long nowMicros;
+  private long scheduled;
+
+  void add(Machine<Object> machine, Ref<?> address, Iterable<Interface<?>> faces) {
+    var host = new Host(machine, address);
+    faces.forEach(face -> hosts.put(address.as(face), host));
+    after(0, () -> machine.start(host));
+  }
+
+  Context contextOf(Ref<?> address) {
+    return hosts.get(address);
+  }
+
+  long nowMicros() {
+    return nowMicros;
+  }
+
+  long marked(String name) {
+    return marks.getOrDefault(name, 0L);
+  }
+
+  void after(long micros, Runnable action) {
+    events.add(new Event(nowMicros + micros, scheduled++, action));
+  }
+
+  void runFor(Duration time) {
+    long end = nowMicros + time.toNanos() / 1_000;
+    while (!events.isEmpty() && events.peek().atMicros() <= end) {
+      Event event = events.remove();
+      nowMicros = event.atMicros();
+      event.action().run();
+    }
+    nowMicros = end;
+  }
+
+  private final class Host implements Context {
+    private final Machine<Object> machine;
+    private final Ref<?> address;
+    private final Map<Object, Long> timers = new HashMap<>();
+
+    Host(Machine<Object> machine, Ref<?> address) {
+      this.machine = machine;
+      this.address = address;
+    }
+
+    @Override
+    public Ref<?> self() {
+      return address;
+    }
+
+    @Override
+    public <M> void send(Ref<M> to, M message) {
+      Host host = hosts.get(to);
+      boolean local = to.node() == address.node();
+      long delay = local ? HOP_MICROS : LINK_MICROS + random.nextLong(LINK_MICROS / 2);
+      after(delay, () -> host.machine.receive(message, host));
+    }
+
+    @Override
+    public void setTimer(Object reminder, Duration earliest, Duration latest) {
+      long token = scheduled;
+      timers.put(reminder, token);
+      after(
+          earliest.toNanos() / 1_000,
+          () -> {
+            if (timers.remove(reminder, token)) {
+              machine.remind(reminder, this);
+            }
+          });
+    }
+
+    @Override
+    public void soon(Object reminder) {
+      setTimer(reminder, Duration.ofNanos(1_000 * HOP_MICROS));
+    }
+
+    @Override
+    public void cancel(Object reminder) {
+      timers.remove(reminder);
+    }
+
+    @Override
+    public long clockMillis() {
+      return nowMicros / 1_000;
+    }
+
+    @Override
+    public void mark(String name) {
+      marks.merge(name, 1L, Long::sum);
+    }
+
+    @Override
+    public int choose(int bound) {
+      return random.nextInt(bound);
+    }
+
+    @Override
+    public long incarnation() {
+      return 1;
+    }
+
+    @Override
+    public void onSuspicion(int node, Object reminder) {}
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face, String name) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void stop() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Disk disk() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
