@@ -1,14 +1,19 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.ops.Meaning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** Who holds one row, and who waits for it. */
+/**
+ * Who holds one row, and who waits for it. Safety rests on {@link #admits} alone; the rest is about
+ * whose turn it is.
+ */
 final class Lock {
   /** A ticket, with its need of this row. */
   record Party(Ticket ticket, Need need) {}
+
+  /** The row as it is without its holders' changes, and the generation of the moment. */
+  record Key(OptionalLong number, long generation) {}
 
   final List<Party> holders = new ArrayList<>();
 
@@ -19,25 +24,84 @@ final class Lock {
   private Need.Mode mode;
 
   private long generation;
+  private long waitingDelta;
 
-  /** Whether a need can join the holders, on a key that is as {@code cell} without them. */
-  boolean admits(Need need, Cell cell, long currentGeneration) {
+  /** Whether a need can join the holders. */
+  boolean admits(Need need, Key key) {
     if (holders.isEmpty()) {
       return true;
     }
-    return need.modeOn(cell) == mode
+    return need.modeOn(key.number()) == mode
         && switch (mode) {
           case READ -> true;
           // Versions would depend on the order in which adds of different generations commit.
-          case ADD -> generation == currentGeneration && keepsEveryFloor(need, cell);
+          case ADD -> generation == key.generation() && keepsEveryFloor(need, key);
           case WRITE -> false;
         };
   }
 
-  void hold(Party party, Cell cell, long votedInGeneration) {
+  /**
+   * Whether a credit has to stand back, so that the holders drain. With no holders it never has to,
+   * or two attempts could each hold back the other's credit.
+   */
+  boolean withholds(Need need, Key key) {
+    return need.isCredit() && !holders.isEmpty() && isShort(key);
+  }
+
+  /**
+   * Whether all the credits here could not pay the waiting debits. Credits normally pass the debits
+   * that wait for them. But now some must be declined, and a decline needs a moment with no credit
+   * pending. Without one, the debits would queue for ever longer.
+   */
+  boolean isShort(Key key) {
+    if (waiters.isEmpty() || key.number().isEmpty()) {
+      return false;
+    }
+    long afterAll = key.number().getAsLong() + waitingDelta;
+    for (Party holder : holders) {
+      afterAll += mode == Need.Mode.ADD ? holder.need().delta() : 0;
+    }
+    for (Party waiter : waiters) {
+      if (waiter.need().isDebit()) {
+        return afterAll < waiter.need().least() + waiter.need().delta();
+      }
+    }
+    return false;
+  }
+
+  /** Whether letting a ticket hold the row now would make an older one wait longer. */
+  boolean delaysElder(Ticket ticket, Need need, Key key) {
+    Need.Mode wanted = need.modeOn(key.number());
+    boolean debitsFirst = need.isDebit() && isShort(key);
+    for (Party waiter : waiters) {
+      Need elder = waiter.need();
+      if (!waiter.ticket().rank.isOlderThan(ticket.rank)) {
+        return false;
+      }
+      boolean helps = need.isCredit() && elder.mode() == Need.Mode.ADD && wanted == Need.Mode.ADD;
+      boolean shares = wanted != Need.Mode.WRITE && wanted == elder.modeOn(key.number());
+      if (!helps && !(debitsFirst && elder.isCredit()) && !(shares && admits(elder, key))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The holders that are younger than a waiter who needs them gone. */
+  List<Ticket> youngerObstacles(Key key) {
+    for (Party waiter : waiters) {
+      if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
+        Ticket.Rank oldest = waiter.ticket().rank;
+        return holders.stream().map(Party::ticket).filter(it -> oldest.isOlderThan(it.rank)).toList();
+      }
+    }
+    return List.of();
+  }
+
+  void hold(Party party, Key key) {
     holders.add(party);
-    mode = party.need().modeOn(cell);
-    generation = votedInGeneration;
+    mode = party.need().modeOn(key.number());
+    generation = key.generation();
   }
 
   void enqueue(Party party) {
@@ -46,6 +110,12 @@ final class Lock {
       place--;
     }
     waiters.add(place, party);
+    waitingDelta += party.need().delta();
+  }
+
+  void dequeue(Party party) {
+    waiters.remove(party);
+    waitingDelta -= party.need().delta();
   }
 
   boolean isIdle() {
@@ -53,8 +123,8 @@ final class Lock {
   }
 
   /** Escrow: an add's worst case is that every other debit commits before it, and no credit. */
-  private boolean keepsEveryFloor(Need newcomer, Cell cell) {
-    long afterAllDebits = Meaning.number(cell).orElseThrow() + newcomer.debit();
+  private boolean keepsEveryFloor(Need newcomer, Key key) {
+    long afterAllDebits = key.number().orElseThrow() + newcomer.debit();
     long required = newcomer.least() + newcomer.debit();
     for (Party holder : holders) {
       afterAllDebits += holder.need().debit();

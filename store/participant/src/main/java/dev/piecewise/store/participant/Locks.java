@@ -1,8 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
-import java.util.ArrayList;
+import dev.piecewise.store.contracts.ops.Meaning;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,19 +55,27 @@ final class Locks {
   }
 
   void dequeue(Ticket ticket) {
-    ticket.needs.forEach(need -> remove(ticket, need, lockOf(need).waiters));
+    for (Need need : ticket.needs) {
+      Lock lock = lockOf(need);
+      lock.dequeue(new Lock.Party(ticket, need));
+      stir(need.row(), lock);
+    }
   }
 
   void hold(Ticket ticket, long generation) {
     for (Need need : ticket.needs) {
       Lock lock = lockOf(need);
-      lock.hold(new Lock.Party(ticket, need), cellOf(need), generation);
+      lock.hold(new Lock.Party(ticket, need), keyIn(need.row(), generation));
       stir(need.row(), lock);
     }
   }
 
   void release(Ticket ticket) {
-    ticket.needs.forEach(need -> remove(ticket, need, lockOf(need).holders));
+    for (Need need : ticket.needs) {
+      Lock lock = lockOf(need);
+      lock.holders.remove(new Lock.Party(ticket, need));
+      stir(need.row(), lock);
+    }
   }
 
   /** Notes that a ticket changed its rows without holding them. */
@@ -88,10 +95,18 @@ final class Locks {
    */
   void advance(long generation, Consumer<Ticket> grant, Consumer<Ticket> wound) {
     while (!stirred.isEmpty()) {
-      Lock lock = locks.get(stirred.removeFirst());
-      if (lock != null) {
-        grantTurns(lock, generation, grant);
-        youngerObstacles(lock, generation).forEach(wound);
+      Bytes row = stirred.removeFirst();
+      Lock lock = locks.get(row);
+      if (lock == null || lock.waiters.isEmpty()) {
+        continue;
+      }
+      if (lock.holders.isEmpty() && lock.isShort(keyIn(row, generation))) {
+        var allButCredits = lock.waiters.stream().filter(it -> !it.need().isCredit()).toList();
+        grantTurns(lock, allButCredits, generation, grant);
+      }
+      grantTurns(lock, List.copyOf(lock.waiters), generation, grant);
+      if (!lock.waiters.isEmpty()) {
+        lock.youngerObstacles(keyIn(row, generation)).forEach(wound);
       }
     }
   }
@@ -100,29 +115,15 @@ final class Locks {
    * When a key changes hands, everyone who can share it with the new holder comes along. Strict
    * order would let readers and adders alternate one by one, at a commit round for each.
    */
-  private void grantTurns(Lock lock, long generation, Consumer<Ticket> grant) {
+  private void grantTurns(Lock lock, List<Lock.Party> waiters, long generation, Consumer<Ticket> grant) {
     Lock opened = null;
-    for (Lock.Party waiter : List.copyOf(lock.waiters)) {
+    for (Lock.Party waiter : waiters) {
       if (mayGo(waiter.ticket(), generation, opened)) {
+        boolean inTurn = !waiter.need().isCredit() || waiter.equals(lock.waiters.getFirst());
         grant.accept(waiter.ticket());
-        opened = waiter.ticket().spansShards() ? lock : opened;
+        opened = inTurn && waiter.ticket().spansShards() ? lock : opened;
       }
     }
-  }
-
-  private List<Ticket> youngerObstacles(Lock lock, long generation) {
-    var obstacles = new ArrayList<Ticket>();
-    for (Lock.Party waiter : lock.waiters) {
-      if (!lock.admits(waiter.need(), cellOf(waiter.need()), generation)) {
-        for (Lock.Party holder : lock.holders) {
-          if (waiter.ticket().rank.isOlderThan(holder.ticket().rank)) {
-            obstacles.add(holder.ticket());
-          }
-        }
-        break; // The later waiters are younger, and would add nobody.
-      }
-    }
-    return obstacles;
   }
 
   private boolean mayGo(Ticket ticket, long generation, Lock opened) {
@@ -131,28 +132,17 @@ final class Locks {
       if (lock == null) {
         continue;
       }
-      if (!lock.admits(need, cellOf(need), generation)) {
+      Lock.Key key = keyIn(need.row(), generation);
+      // A ticket that will hold nothing delays nobody, so it need not mind the queue.
+      if (ticket.spansShards()
+          && (lock.withholds(need, key) || (lock != opened && lock.delaysElder(ticket, need, key)))) {
         return false;
       }
-      // A ticket that will hold nothing delays nobody, so it need not mind the queue.
-      if (ticket.spansShards() && lock != opened && delaysElder(ticket, need, lock, generation)) {
+      if (!lock.admits(need, key)) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean delaysElder(Ticket ticket, Need need, Lock lock, long generation) {
-    for (Lock.Party waiter : lock.waiters) {
-      if (!waiter.ticket().rank.isOlderThan(ticket.rank)) {
-        return false;
-      }
-      boolean alike = waiter.need().mode() == need.mode() && need.mode() != Need.Mode.WRITE;
-      if (!alike || !lock.admits(waiter.need(), cellOf(need), generation)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -169,11 +159,6 @@ final class Locks {
     return youngest;
   }
 
-  private void remove(Ticket ticket, Need need, List<Lock.Party> parties) {
-    parties.removeIf(party -> party.ticket() == ticket);
-    stir(need.row(), locks.get(need.row()));
-  }
-
   private void stir(Bytes row, Lock lock) {
     if (lock.isIdle()) {
       locks.remove(row);
@@ -186,7 +171,7 @@ final class Locks {
     return locks.computeIfAbsent(need.row(), _ -> new Lock());
   }
 
-  private Cell cellOf(Need need) {
-    return workspace.cellIn(need.row());
+  private Lock.Key keyIn(Bytes row, long generation) {
+    return new Lock.Key(Meaning.number(workspace.cellIn(row)), generation);
   }
 }

@@ -1,7 +1,6 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Part;
@@ -43,15 +42,22 @@ record Need(Bytes row, Mode mode, long delta, long least) {
   }
 
   /** The mode on a key as it is now. An add that is bound to fail only reads. */
-  Mode modeOn(Cell cell) {
+  Mode modeOn(OptionalLong number) {
     if (mode != Mode.ADD) {
       return mode;
     }
-    OptionalLong number = Meaning.number(cell);
     if (number.isPresent() && !isWithin(number.getAsLong(), LARGEST_NUMBER)) {
       return Mode.WRITE;
     }
     return number.isEmpty() || number.getAsLong() < least ? Mode.READ : Mode.ADD;
+  }
+
+  boolean isCredit() {
+    return mode == Mode.ADD && delta >= 0;
+  }
+
+  boolean isDebit() {
+    return mode == Mode.ADD && delta < 0;
   }
 
   /** The most that these adds can take away: they may commit, or not. */

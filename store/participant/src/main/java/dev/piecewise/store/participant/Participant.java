@@ -39,8 +39,9 @@ public final class Participant implements Machine<Object> {
    * @param serving whether this replica leads, and has rebuilt its locks
    * @param undecided the attempts that hold keys here; most are a few milliseconds old
    * @param inDoubt those of them about which the other shards have had to be asked
+   * @param waiting the requests that wait for keys
    */
-  public record Status(boolean serving, int undecided, int inDoubt) {}
+  public record Status(boolean serving, int undecided, int inDoubt, int waiting) {}
 
   private final ShardMap map;
   private final int shard;
@@ -73,7 +74,7 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return reign == null ? new Status(false, 0, 0) : reign.status();
+    return reign == null ? new Status(false, 0, 0, 0) : reign.status();
   }
 
   @Override

@@ -58,7 +58,7 @@ final class Reign {
   }
 
   Participant.Status status() {
-    return new Participant.Status(isServing(), decisions.undecided().size(), decisions.inDoubt());
+    return new Participant.Status(isServing(), decisions.undecided().size(), decisions.inDoubt(), voting.waiters());
   }
 
   void take(Shard.Request request, Context context) {
@@ -237,7 +237,7 @@ final class Reign {
     }
     boolean unhurriedChanges = desk.outbox.hasUnsentChanges() && !desk.outbox.isUrgent();
     if (!patrolDue
-        && (unhurriedChanges || voting.hasWaiters() || !decisions.undecided().isEmpty())) {
+        && (unhurriedChanges || voting.waiters() > 0 || !decisions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(Reminder.PATROL, patrolPeriod);
     }

@@ -34,8 +34,8 @@ final class Voting {
     patrolsBeforeRefusing = patience.beforeRefusing();
   }
 
-  boolean hasWaiters() {
-    return !waiting.isEmpty();
+  int waiters() {
+    return waiting.size();
   }
 
   void consider(Ticket ticket, Context context) {

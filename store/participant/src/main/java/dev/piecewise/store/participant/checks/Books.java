@@ -24,6 +24,13 @@ final class Books {
         || balances(cells(view)).sum() == balances(Workloads.OPENING.values().stream()).sum();
   }
 
+  /** Timers would end such a wait, so that no progress check can see it. */
+  static boolean nobodyWaitsForNothing(View view) {
+    return view.all(Participant.class).stream()
+        .map(Participant::status)
+        .allMatch(status -> status.waiting() == 0 || status.undecided() > 0);
+  }
+
   static boolean noKeyIsLocked(View view) {
     return isQuiet(view)
         && rows(view, Stored.Undecided.class).findAny().isEmpty()

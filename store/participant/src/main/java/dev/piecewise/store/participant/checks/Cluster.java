@@ -51,6 +51,7 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
         .of(real(first))
         .refines(Shards.model(map, first.shard(), Workloads.OPENING, aging))
         .within(neighbours)
+        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
         .faults(faults(first.nodes()));
   }
 
@@ -60,6 +61,7 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
     return Check.named(name)
         .of(Shards.promising(shards))
         .within(coordinators(errands, habits))
+        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
         .faults(faults(map.owners().stream().flatMap(it -> it.nodes().stream()).toList()));
   }
 
