@@ -24,19 +24,24 @@ final class Aging {
   /** Where the sweep goes on, or null between sweeps. */
   private Bytes sweepFrom;
 
+  private boolean timerSet;
+
   Aging(Desk desk, Settings.Retention retention, int pageRows) {
     this.desk = desk;
     this.retention = retention;
     this.pageRows = pageRows;
   }
 
-  void beginGeneration(Context context) {
-    context.setTimer(Reminder.GROW_OLDER, retention.time().dividedBy(retention.generations()));
+  void keepTime(Context context) {
+    if (!timerSet) {
+      timerSet = true;
+      context.setTimer(Reminder.GROW_OLDER, retention.time().dividedBy(retention.generations()));
+    }
   }
 
   void growOlder(Context context) {
     desk.keyspace.growOlder();
-    beginGeneration(context);
+    timerSet = false;
     if (sweepFrom == null && desk.keyspace.judge().mayForget(0)) {
       sweepFrom = RowKeys.EXPIRING_FROM;
       askForPage(context);

@@ -25,6 +25,8 @@ final class Forgetting {
   /** What will be sealed when the timer fires, or 0 while it is not set. */
   private long nextSeal;
 
+  private long lastSeal;
+
   Forgetting(Desk desk, Decisions decisions, Duration period) {
     this.desk = desk;
     this.decisions = decisions;
@@ -72,8 +74,10 @@ final class Forgetting {
 
   void periodEnded(Context context) {
     var seal = new Fellow.Seal(nextSeal, context.self(Fellow.SHARD));
+    // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
+    long allSettledBelow = Math.min(lastSeal, decisions.oldestStamp());
+    lastSeal = nextSeal;
     nextSeal = 0;
-    long allSettledBelow = Math.min(seal.below(), decisions.oldestStamp());
     for (ShardMap.Owner fellow : desk.map.owners()) {
       long settledBelow = fellowsSettledBelow.getOrDefault(fellow.shard(), 0L);
       if (fellow.shard() != desk.shard && settledBelow < seal.below()) {

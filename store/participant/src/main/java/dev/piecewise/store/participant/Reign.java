@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** A leader, from the table's word that it leads until the table's word that it does not. */
 final class Reign {
@@ -19,8 +20,8 @@ final class Reign {
   private final Surveys surveys;
   private final Duration patrolPeriod;
 
-  /** Null if ids are kept for ever. */
-  private final Aging aging;
+  /** Empty if ids are kept for ever. */
+  private final Optional<Aging> aging;
 
   private boolean undecidedScanned;
   private int recoveriesLeft;
@@ -34,7 +35,7 @@ final class Reign {
     forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
     voting = new Voting(desk, decisions, forgetting, settings.patience());
     surveys = new Surveys(desk, decisions, pageRows);
-    aging = settings.retention().map(it -> new Aging(desk, it, pageRows)).orElse(null);
+    aging = settings.retention().map(it -> new Aging(desk, it, pageRows));
     patrolPeriod = settings.patience().patrol();
   }
 
@@ -113,11 +114,11 @@ final class Reign {
 
   void found(Question question, List<Disk.Row> rows, Context context) {
     switch (question) {
-      case SUMMARY -> recoverSummary(rows, context);
+      case SUMMARY -> recoverSummary(rows);
       case UNDECIDED -> recoverUndecided(rows, context);
       case LOAD -> desk.workspace.loaded(rows).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
-      case SWEEP -> start(aging.sift(rows, context), context);
+      case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
     }
     moveOn(context);
   }
@@ -127,8 +128,8 @@ final class Reign {
       case SEND_BATCHES -> sendBatches(context);
       case PATROL -> patrol(context);
       case FORGET_VOTES -> forgetting.periodEnded(context);
-      case GROW_OLDER -> aging.growOlder(context);
-      case SWEEP -> aging.askForPage(context);
+      case GROW_OLDER -> aging.orElseThrow().growOlder(context);
+      case SWEEP -> aging.orElseThrow().askForPage(context);
     }
     moveOn(context);
   }
@@ -140,6 +141,7 @@ final class Reign {
     }
     if (accepts(ticket.client, owned, desk.admission.hasRoomForNewWork(), context)) {
       desk.admission.begin(ticket);
+      voting.expect(ticket);
       start(ticket, context);
     }
   }
@@ -171,7 +173,7 @@ final class Reign {
     switch (task) {
       case Ticket ticket -> voting.consider(ticket, context);
       case Task.Challenge challenge -> voting.challenge(challenge, context);
-      case Task.Expiry expiry -> aging.expire(expiry, context);
+      case Task.Expiry expiry -> aging.orElseThrow().expire(expiry, context);
       case Task.Recovery recovery -> {
         decisions.recover(recovery, context);
         recoveriesLeft--;
@@ -179,7 +181,7 @@ final class Reign {
     }
   }
 
-  private void recoverSummary(List<Disk.Row> rows, Context context) {
+  private void recoverSummary(List<Disk.Row> rows) {
     for (Disk.Row row : rows) {
       if (row.value() instanceof Stored.Watermarks watermarks) {
         forgetting.recover(watermarks);
@@ -188,9 +190,6 @@ final class Reign {
       } else {
         desk.keyspace.recover((Stored.Census) row.value());
       }
-    }
-    if (aging != null) {
-      aging.beginGeneration(context);
     }
   }
 
@@ -230,7 +229,11 @@ final class Reign {
   private void moveOn(Context context) {
     voting.advance(context);
     surveys.advance(context);
-    forgetting.keepTime(context);
+    // Nothing may be forgotten before all that is undecided is known.
+    if (isServing()) {
+      forgetting.keepTime(context);
+      aging.ifPresent(it -> it.keepTime(context));
+    }
     if (!batchesDue && (desk.workspace.hasRowsToLoad() || desk.outbox.isUrgent())) {
       batchesDue = true;
       context.soon(Reminder.SEND_BATCHES);

@@ -6,7 +6,9 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,6 +25,9 @@ final class Voting {
   private final int patrolsBeforeRefusing;
   private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
 
+  /** The attempts whose rows are being loaded, and whose answers are still wanted. */
+  private final Set<Attempt> expected = new HashSet<>();
+
   Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings.Patience patience) {
     workspace = desk.workspace;
     outbox = desk.outbox;
@@ -38,8 +43,14 @@ final class Voting {
     return waiting.size();
   }
 
+  void expect(Ticket ticket) {
+    expected.add(ticket.attempt);
+  }
+
+  /** Takes a ticket whose rows have come. One answer does for the copies that came meanwhile. */
   void consider(Ticket ticket, Context context) {
-    if (waiting.containsKey(ticket.attempt) || answeredFromRecord(ticket, context)) {
+    boolean wanted = expected.remove(ticket.attempt) && !waiting.containsKey(ticket.attempt);
+    if (!wanted || answeredFromRecord(ticket, context)) {
       admission.finish(ticket);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
@@ -67,6 +78,7 @@ final class Voting {
 
   /** An attempt that is decided has no more use for a vote. */
   void abandon(Attempt attempt) {
+    expected.remove(attempt);
     if (waiting.containsKey(attempt)) {
       admission.finish(stopWaiting(attempt));
     }

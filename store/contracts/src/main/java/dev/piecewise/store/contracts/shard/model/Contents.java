@@ -6,14 +6,13 @@ import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.HashMap;
 
 /** A shard's keys and ids, as its committed attempts have left them. */
-public record Contents(SortedMap<Bytes, Cell> cells, SortedMap<Bytes, Dated> ids) {
+public record Contents(Map<Bytes, Cell> cells, Map<Bytes, Dated> ids) {
   /** An id's outcome, and the generation in which it was claimed. */
   public record Dated(Outcome outcome, long generation) {}
 
@@ -21,8 +20,8 @@ public record Contents(SortedMap<Bytes, Cell> cells, SortedMap<Bytes, Dated> ids
   record Held(Part part, Judge judge, Vote vote, boolean writes) {}
 
   public Contents {
-    cells = Collections.unmodifiableSortedMap(cells);
-    ids = Collections.unmodifiableSortedMap(ids);
+    cells = Map.copyOf(cells);
+    ids = Map.copyOf(ids);
   }
 
   public Cell cell(Bytes key) {
@@ -37,9 +36,9 @@ public record Contents(SortedMap<Bytes, Cell> cells, SortedMap<Bytes, Dated> ids
     if (!held.writes()) {
       return this;
     }
-    var nextCells = new TreeMap<>(cells);
+    var nextCells = new HashMap<>(cells);
     nextCells.putAll(held.judge().writes(held.part(), this::cell));
-    var nextIds = new TreeMap<>(ids);
+    var nextIds = new HashMap<>(ids);
     held.part()
         .claim()
         .ifPresent(it -> nextIds.put(it.id(), new Dated(it.outcome(), held.judge().generation())));
@@ -47,7 +46,7 @@ public record Contents(SortedMap<Bytes, Cell> cells, SortedMap<Bytes, Dated> ids
   }
 
   Contents without(Bytes id) {
-    var nextIds = new TreeMap<>(ids);
+    var nextIds = new HashMap<>(ids);
     nextIds.remove(id);
     return new Contents(cells, nextIds);
   }

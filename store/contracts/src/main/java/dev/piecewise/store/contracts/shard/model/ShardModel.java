@@ -208,8 +208,7 @@ public final class ShardModel implements SharedModel<Object> {
     if (judge.generation() < lastGeneration) {
       actions.mishap("grow older", _ -> change(contents, judge.older()));
     }
-    contents
-        .ids()
+    new TreeMap<>(contents.ids())
         .forEach(
             (id, dated) -> {
               if (judge.mayForget(dated.generation())) {
