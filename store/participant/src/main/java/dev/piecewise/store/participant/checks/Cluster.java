@@ -18,6 +18,7 @@ import dev.piecewise.store.participant.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The shards of a check. Each replica has a node to itself, and so have the coordinators. */
@@ -41,28 +42,36 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
 
   /** The first shard is real, and must refine the model that stands in for the others. */
   Check refinement(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
-    Piece neighbours = coordinators(errands, habits);
-    for (ShardMap.Owner fellow : map.owners().subList(1, map.owners().size())) {
-      neighbours =
-          neighbours.and(Shards.model(map, fellow.shard(), Workloads.OPENING, ShardModel.Aging.NONE));
-    }
-    ShardMap.Owner first = map.owners().getFirst();
-    return Check.named(name)
-        .of(real(first))
-        .refines(Shards.model(map, first.shard(), Workloads.OPENING, aging))
-        .within(neighbours)
-        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
-        .faults(faults(first.nodes()));
+    return refinement(name, coordinators(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
+  }
+
+  /** The same beside real shards, which have far fewer states than a model that may ask any time. */
+  Check refinementBesideReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
+    return refinement(name, coordinators(errands, habits), this::real);
   }
 
   /** Every shard is real. Progress is checked this way, since it cannot be assumed in a circle. */
   Check allReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
     Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();
     return Check.named(name)
-        .of(Shards.promising(shards))
+        .of(Shards.promising(shards, Workloads.OPENING))
         .within(coordinators(errands, habits))
         .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
         .faults(faults(map.owners().stream().flatMap(it -> it.nodes().stream()).toList()));
+  }
+
+  private Check refinement(String name, Piece coordinators, Function<ShardMap.Owner, Piece> fellow) {
+    ShardMap.Owner first = map.owners().getFirst();
+    return Check.named(name)
+        .of(real(first))
+        .refines(model(first, aging))
+        .within(map.owners().stream().skip(1).map(fellow).reduce(coordinators, Piece::and))
+        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
+        .faults(faults(first.nodes()));
+  }
+
+  private Piece model(ShardMap.Owner owner, ShardModel.Aging time) {
+    return Shards.model(map, owner.shard(), Workloads.OPENING, time);
   }
 
   private Piece real(ShardMap.Owner owner) {

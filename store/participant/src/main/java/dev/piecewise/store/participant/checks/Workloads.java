@@ -40,8 +40,10 @@ final class Workloads {
   static final List<Errand> TWO_DEBITS =
       List.of(transfer(0, 0, HERE, THERE, 1), transfer(0, 1, HERE, THERE, 2));
 
+  
+
   static final List<Errand> WRITE_AND_READ =
-      List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), read(new Op.Get(HERE)));
+      List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), readVersion(HERE));
 
   /** Three shards, and money only moves. Two pairs of attempts share an id. */
   static final List<Errand> BANK =
@@ -54,9 +56,9 @@ final class Workloads {
           payment(0),
           payment(2),
           transact(1, 6, Part.of(new Op.Get(HERE)), Part.of(new Op.Get(THERE))),
-          read(new Op.Get(HERE)),
-          read(new Op.Get(HERE), new Op.Get(ALSO_HERE)),
-          read(new Op.Get(THERE)));
+          readVersion(HERE),
+          read(new Op.Version(HERE), new Op.Get(ALSO_HERE)),
+          readVersion(THERE));
 
   /** Two shards, and every way to hold a key. */
   static final List<Errand> CONTENTION =
@@ -67,7 +69,7 @@ final class Workloads {
           transact(1, 3, Part.of(new Op.Add(HERE, 1), debit(HERE, 2)), Part.of(new Op.Get(THERE))),
           transact(0, 4, Part.of(new Op.Get(HERE), debit(ALSO_HERE, 1)), Part.of(new Op.Add(THERE, 1))),
           transact(2, 5, Part.of(new Op.Increment(ALSO_HERE, -1))),
-          read(new Op.Get(HERE)),
+          readVersion(HERE),
           read(new Op.Get(ALSO_HERE)));
 
   /** Two shards: keys come and go under scans and counts. */
@@ -80,16 +82,36 @@ final class Workloads {
           new Errand.Scan(Cursors.of(HERE), 1),
           new Errand.Count(0));
 
-  /** Two shards: an id is retried, and a key is watched while it comes and goes, as time passes. */
+  /** Two shards. Both keys here are short of money, and each attempt's credit meets a debit. */
+  static final List<Errand> POVERTY =
+      List.of(
+          swap(0, HERE, ALSO_HERE, 1),
+          swap(1, HERE, ALSO_HERE, 5),
+          swap(2, ALSO_HERE, HERE, 5),
+          swap(3, ALSO_HERE, HERE, 1),
+          swap(4, HERE, ALSO_HERE, 2),
+          transact(0, 5, Part.of(new Op.Get(HERE), new Op.Get(ALSO_HERE)), Part.of(new Op.Get(THERE))),
+          readVersion(HERE));
+
+  /** One shard: an id is tried again, perhaps after it is forgotten. */
+  static final List<Errand> LATE_RETRY =
+      List.of(transact(0, 0, claiming(Outcome.COMMITTED)), transact(1, 0, claiming(1)));
+
+  /** One shard: a key that was watched while absent comes and goes. */
+  static final List<Errand> LONG_WATCH =
+      List.of(
+          transact(0, 1, Part.of(new Op.Set(UNSET, ID), new Op.Delete(UNSET))),
+          read(new Op.IfVersion(UNSET, 0)));
+
+  /** Two shards: all of that at once. */
   static final List<Errand> LONG_LIVED =
       List.of(
           transact(0, 0, claiming(Outcome.COMMITTED), Part.of(new Op.Add(THERE, 1))),
           transact(1, 0, claiming(1)),
-          new Errand.Read(claiming(Outcome.COMMITTED)),
+          transact(2, 0, claiming(Outcome.COMMITTED), Part.of(new Op.Add(THERE, 1))),
           transact(0, 1, Part.of(new Op.Set(UNSET, ID), new Op.Delete(UNSET))),
           transact(1, 2, Part.of(new Op.Add(UNSET, 1)), Part.of(new Op.Get(THERE))),
-          read(new Op.Version(UNSET)),
-          read(new Op.IfVersion(UNSET, 0)));
+          readVersion(UNSET));
 
   private Workloads() {}
 
@@ -107,6 +129,11 @@ final class Workloads {
         Part.of(new Op.Add(BETWEEN, 1)));
   }
 
+  /** A transfer within the first shard, in an attempt that spans both. */
+  private static Errand swap(long age, Bytes from, Bytes to, long amount) {
+    return transact(0, age, Part.of(debit(from, amount), new Op.Add(to, amount)), Part.of(new Op.Get(THERE)));
+  }
+
   private static Errand increments(long age) {
     return transact(0, age, Part.of(new Op.Increment(HERE, 1)), Part.of(new Op.Increment(THERE, -1)));
   }
@@ -117,6 +144,10 @@ final class Workloads {
 
   private static Errand read(Op... ops) {
     return new Errand.Read(Part.of(ops));
+  }
+
+  private static Errand readVersion(Bytes key) {
+    return read(new Op.Version(key), new Op.Get(key));
   }
 
   private static Part claiming(int declinedAt) {

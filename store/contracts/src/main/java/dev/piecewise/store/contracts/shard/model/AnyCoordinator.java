@@ -24,8 +24,9 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
    * @param copies how often each request may be sent
    * @param withdraws whether it may give up on an attempt
    * @param persists whether it also resends each request until it is answered
+   * @param window how many requests to one shard may be unanswered at once
    */
-  public record Habits(int copies, boolean withdraws, boolean persists) {}
+  public record Habits(int copies, boolean withdraws, boolean persists, int window) {}
 
   private final ShardMap map;
   private final Habits habits;
@@ -84,8 +85,11 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   public void offer(Actions actions) {
     for (Call call : calls) {
       String name = call.attempt + " at slot " + call.routed.slot();
+      if (call.requests == 0 && unansweredBeside(call) >= habits.window()) {
+        continue;
+      }
       if (habits.persists() && !call.answered) {
-        actions.will("ask for " + name, context -> send(call, call.routed.request(), context));
+        actions.will("ask for " + name, context -> ask(call, context));
       } else if (call.requests < habits.copies()) {
         actions.may("ask for " + name, context -> ask(call, context));
       }
@@ -101,7 +105,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   }
 
   private void ask(Call call, Context context) {
-    call.requests++;
+    call.requests = Math.min(call.requests + 1, habits.copies());
     send(call, call.routed.request(), context);
   }
 
@@ -127,6 +131,13 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
         call.stance = stance == null ? call.stance : stance;
       }
     }
+  }
+
+  private long unansweredBeside(Call call) {
+    ShardMap.Owner owner = map.ownerOf(call.routed.slot());
+    return calls.stream()
+        .filter(it -> it.requests > 0 && !it.answered && map.ownerOf(it.routed.slot()).equals(owner))
+        .count();
   }
 
   private boolean isDecided(Call call) {

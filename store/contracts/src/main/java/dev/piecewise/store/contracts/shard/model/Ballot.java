@@ -18,6 +18,9 @@ final class Ballot {
   /** Whether someone has asked for a refusal. */
   boolean challenged;
 
+  /** Whether a vote that is no refusal could be cast now. */
+  boolean castable;
+
   /** Null until it is cast. Refusals are all alike here: the reason is chosen when it is told. */
   Vote vote;
 
@@ -40,7 +43,11 @@ final class Ballot {
 
     @Override
     public int compare(Ref<?> one, Ref<?> other) {
-      return one.toString().compareTo(other.toString());
+      if (one.node() != other.node()) {
+        return Integer.compare(one.node(), other.node());
+      }
+      int byName = one.name().compareTo(other.name());
+      return byName != 0 ? byName : one.face().name().compareTo(other.face().name());
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -58,6 +59,7 @@ final class Queries {
             .apply(read.part())
             .filter(vote -> !query.answers.contains(vote))
             .ifPresent(query.answers::add);
+ query.answers.sort(Comparator.comparing(Vote::toString));
       }
     }
   }

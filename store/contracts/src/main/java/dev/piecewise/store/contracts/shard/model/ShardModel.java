@@ -92,7 +92,7 @@ public final class ShardModel implements SharedModel<Object> {
       case Fellow.Message fromFellow -> take(fromFellow);
       default -> Require.ofSender(false, "a shard is sent only its own messages");
     }
-    queries.look(this::certainVote);
+    reconsider();
   }
 
   private void take(Shard.Request request, int node) {
@@ -164,13 +164,13 @@ public final class ShardModel implements SharedModel<Object> {
           ballot.askers.forEach((asker, owed) -> offerAnswers(actions, attempt, asker, owed));
         });
     queries.offer(actions, map, contents);
-    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp());
+    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp(), this::reconsider);
     hints.offer(actions, watermarks.marks());
     offerAging(actions);
   }
 
   private void offerVote(Actions actions, Attempt attempt, Ballot ballot) {
-    if (possibleVote(attempt, ballot).isPresent()) {
+    if (ballot.castable) {
       actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
     }
   }
@@ -194,7 +194,7 @@ public final class ShardModel implements SharedModel<Object> {
     if (ballot.vote != null) {
       Steps.willIf(owed, actions, "tell " + about, context -> tell(attempt, asker, context));
     } else {
-      boolean due = ballot.challenged || possibleVote(attempt, ballot).isEmpty();
+      boolean due = ballot.challenged || !ballot.castable;
       Steps.willIf(due, actions, "refuse " + about, context -> tell(attempt, asker, context));
     }
     if (asker.face().equals(Shard.CLIENT)
@@ -227,15 +227,16 @@ public final class ShardModel implements SharedModel<Object> {
     return contents.allCommute(held) ? Optional.of(vote) : Optional.empty();
   }
 
-  private Optional<Vote> certainVote(Part part) {
-    return commutingVote(part, false);
-  }
-
-  private Optional<Vote> possibleVote(Attempt attempt, Ballot ballot) {
-    boolean open = ballot.vote == null && attempt.stamp() >= watermarks.sealedBelow();
-    return open && ballot.prepare != null
-        ? commutingVote(ballot.prepare.part(), true)
-        : Optional.empty();
+  /** Follows every change that bears on what may be voted or read. */
+  private void reconsider() {
+    queries.look(part -> commutingVote(part, false));
+    ballots.forEach(
+        (attempt, ballot) ->
+            ballot.castable =
+                ballot.vote == null
+                    && ballot.prepare != null
+                    && attempt.stamp() >= watermarks.sealedBelow()
+                    && commutingVote(ballot.prepare.part(), true).isPresent());
   }
 
   private void cast(Attempt attempt, Ballot ballot) {
@@ -247,6 +248,7 @@ public final class ShardModel implements SharedModel<Object> {
         decide(attempt, true);
       }
     }
+    reconsider();
   }
 
   private void decide(Attempt attempt, boolean commit) {
@@ -261,7 +263,7 @@ public final class ShardModel implements SharedModel<Object> {
   private void change(Contents nextContents, Judge nextJudge) {
     contents = nextContents;
     judge = nextJudge;
-    queries.look(this::certainVote);
+    reconsider();
   }
 
   private void resolve(Attempt attempt, int slot, Context context) {
@@ -275,8 +277,9 @@ public final class ShardModel implements SharedModel<Object> {
   private void tell(Attempt attempt, Ref<?> asker, Context context) {
     Ballot ballot = ballots.get(attempt);
     ballot.vote = ballot.vote == null ? Vote.Refused.CONFLICT : ballot.vote;
+    ballot.castable = false;
     ballot.askers.put(asker, false);
-    if (asker.face().equals(Fellow.SHARD)) {
+ if (asker.face().equals(Fellow.SHARD)) {
       var resolved = new Fellow.Resolved(attempt, ballot.slot, Stance.of(ballot.vote));
       context.send(asker.as(Fellow.SHARD), resolved);
       return;
@@ -292,6 +295,7 @@ public final class ShardModel implements SharedModel<Object> {
   private void forget(Attempt attempt, Ref<?> asker, Context context) {
     Ballot ballot = ballots.get(attempt);
     watermarks.seal(attempt.stamp() + 1);
+ reconsider();
     ballot.askers.put(asker, false);
     context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, ballot.slot));
     hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));

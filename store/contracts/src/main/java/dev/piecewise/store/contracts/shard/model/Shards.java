@@ -43,7 +43,7 @@ public final class Shards {
   }
 
   /** All the shards of a map, real or model, held to their promises. */
-  public static Piece promising(Piece shards) {
-    return shards.watchedBy("one vote", OneVote::new).watchedBy("each id once", EachIdOnce::new);
+  public static Piece promising(Piece shards, Map<Bytes, Cell> cells) {
+    return shards.watchedBy("one vote", OneVote::new).watchedBy("each id once", EachIdOnce::new).watchedBy("fresh reads", () -> new FreshReads(cells));
   }
 }

@@ -1,0 +1,113 @@
+package dev.piecewise.store.participant.checks;
+
+import static dev.piecewise.store.participant.checks.Participants.TIGHT;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
+import dev.piecewise.store.contracts.shard.model.Errand;
+import java.util.List;
+
+/** Long random runs of many attempts on shared keys, through crashes and changes of leader. */
+final class DeepChecks {
+  private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
+  private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
+
+  /**
+   * Any unanswered attempt may have its vote in the model, so a refinement check has to keep their
+   * number down. Attempts that are answered and still hold their keys do not count.
+   */
+  private static final Habits MEASURED = new Habits(2, false, true, 2);
+
+  private static final Bounds STORMY =
+      Bounds.standard().crashes(3).damagedDisks(1).duplicates(6).mishaps(8);
+
+  private static final int LAST_GENERATION = 3;
+
+  private DeepChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        bank(),
+        poverty(),
+        longLived(),
+        refinement("contention", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 200)
+            .reaches("two attempts hold keys", view -> Books.mostUndecided(view) >= 2)
+            .reachesMark("wounded a younger holder", "forgot votes"),
+        refinement("bank", Cluster.of(TIGHT, 2, 1, 1), Workloads.BANK, 100)
+            .reachesMark("recovered an undecided attempt", "asked about a forgotten attempt"),
+        refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 100)
+            .reaches("everything is answered", DeepChecks::isAnswered),
+        agingRefinement().onRequest(),
+        coordinatorsDie(),
+        coordinatorsPersist());
+  }
+
+  private static Check bank() {
+    return keepingBooks(Cluster.of(TIGHT, 3, 2, 2).allReal("participant.safety.bank", Workloads.BANK, ERRATIC))
+        .reaches("two replicas serve", Books::twoServeOneShard)
+        .reaches("three attempts hold keys on a shard", view -> Books.mostUndecided(view) >= 3)
+        .reachesMark("resolved to commit", "asked about a forgotten attempt", "overloaded")
+        .search(Search.deep(STORMY, 2_000, 800));
+  }
+
+  private static Check poverty() {
+    return keepingBooks(Cluster.of(TIGHT, 2, 1).allReal("participant.safety.poverty", Workloads.POVERTY, THOROUGH))
+        .reachesMark("wounded a younger holder", "refused as busy")
+        .search(Search.deep(STORMY, 2_000, 400));
+  }
+
+  private static Check longLived() {
+    return Cluster.of(TIGHT, 2, 1)
+        .agingUpTo(Integer.MAX_VALUE)
+        .allReal("participant.safety.long-lived", Workloads.LONG_LIVED, THOROUGH)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .reaches("three crashes", view -> view.crashes() == 3)
+        .reachesMark("forgot an id", "forgot a deleted key")
+        .search(Search.deep(STORMY, 1_000, 500));
+  }
+
+  private static Check refinement(String name, Cluster cluster, List<Errand> errands, int runs) {
+    return cluster
+        .refinement("participant.refines-shard." + name, errands, MEASURED)
+        .reaches("three crashes", view -> view.crashes() == 3)
+        .search(Search.deep(STORMY, runs, 400));
+  }
+
+  private static Check agingRefinement() {
+    Cluster cluster = Cluster.of(TIGHT, 2, 1).agingUpTo(LAST_GENERATION + 1);
+    return refinement("long-lived", cluster, Workloads.LONG_LIVED, 300)
+        .onlyWhile("generation <= " + LAST_GENERATION, it -> Books.generation(it) <= LAST_GENERATION)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1);
+  }
+
+  private static Check coordinatorsDie() {
+    return keepingBooks(Cluster.of(TIGHT, 2, 2, 2).allReal("participant.progress.coordinators-die", Workloads.BANK, ERRATIC))
+        .finishes("no key stays locked", Books::noKeyIsLocked)
+        .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
+        .reachesMark("resolved to commit", "resolved to abort", "forgot votes")
+        .search(Search.deep(STORMY, 1_000, 400));
+  }
+
+  private static Check coordinatorsPersist() {
+    return Cluster.of(TIGHT, 2, 2)
+        .allReal("participant.progress.coordinators-persist", Workloads.CONTENTION, THOROUGH)
+        .finishes("every request is answered", DeepChecks::isAnswered)
+        .reaches("three crashes", view -> view.crashes() == 3)
+        .search(Search.deep(STORMY, 500, 400));
+  }
+
+  private static Check keepingBooks(Check check) {
+    return check
+        .invariant("nobody is overdrawn", Books::noneOverdrawn)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reaches("three crashes", view -> view.crashes() == 3);
+  }
+
+  private static boolean isAnswered(View view) {
+    return view.only(AnyCoordinator.class).isAnswered();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.piecewise.store.participant.checks;
+
+import static dev.piecewise.store.participant.checks.Participants.PLAIN;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
+import dev.piecewise.store.contracts.shard.model.Errand;
+import java.util.List;
+
+/** Every state of a few small situations, each chosen for one mechanism. */
+final class ExhaustiveChecks {
+  private static final Habits ONCE = new Habits(1, false, false, 2);
+  private static final Bounds CALM = Bounds.standard().mishaps(0).timers(0);
+
+  private ExhaustiveChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        twoConflicting("two-conflicting", 1, CALM.inFlight(2)),
+        twoConflicting("two-conflicting-failover", 2, CALM.mishaps(1).inFlight(2).queued(3))
+            .onRequest(),
+        twoDebits(),
+        besideModel(),
+        staleLeader(),
+        aging("late-retry", Workloads.LATE_RETRY).reachesMark("forgot an id"),
+        aging("long-watch", Workloads.LONG_WATCH).reachesMark("forgot a deleted key"),
+        abandonedAttempt());
+  }
+
+  private static Check twoConflicting(String name, int replicas, Bounds bounds) {
+    return Cluster.of(PLAIN, replicas, 1)
+        .allReal("participant.safety." + name, Workloads.TWO_CONFLICTING, ONCE)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reaches("both commit", view -> view.only(AnyCoordinator.class).commits() == 2)
+        .reachesMark("wounded a younger holder", "refused a waiter on request")
+        .search(Search.exhaustive(bounds));
+  }
+
+  private static Check twoDebits() {
+    return Cluster.of(PLAIN, 1, 1)
+        .refinementBesideReal("participant.refines-shard.two-debits", Workloads.TWO_DEBITS, ONCE)
+        .reachesMark("waited for keys", "wounded a younger holder", "resolved to commit")
+        .search(Search.exhaustive(CALM.inFlight(2).queued(3)));
+  }
+
+  private static Check besideModel() {
+    return Cluster.of(PLAIN, 1, 1)
+        .refinement("participant.refines-shard.resolution", Workloads.ONE_TRANSFER, ONCE)
+        .reachesMark("resolved to commit", "resolved to abort", "refused an attempt unseen") .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));
+  }
+
+  private static Check staleLeader() {
+    return Cluster.of(PLAIN, 2)
+        .refinement("participant.refines-shard.stale-leader", Workloads.WRITE_AND_READ, ONCE)
+        .reaches("two replicas serve", Books::twoServeOneShard)
+        .reachesMark("answered from the record")
+        .search(Search.exhaustive(CALM.mishaps(1).crashes(1).duplicates(1).inFlight(1).queued(2)));
+  }
+
+  /** Two generations must pass before anything is forgotten, and a patrol writes it down. */
+  private static Check aging(String name, List<Errand> errands) {
+    int timers = 3;
+    return Cluster.of(PLAIN, 1)
+        .agingUpTo(timers)
+        .refinement("participant.refines-shard." + name, errands, ONCE)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .search(Search.exhaustive(CALM.timers(timers).inFlight(2).queued(3)));
+  }
+
+  private static Check abandonedAttempt() {
+    return Cluster.of(PLAIN, 2, 1)
+        .allReal("participant.progress.abandoned-attempt", Workloads.ONE_TRANSFER, ONCE)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .finishes("no key stays locked", Books::noKeyIsLocked)
+        .reachesMark("recovered an undecided attempt", "resolved to commit", "resolved to abort")
+        .search(Search.exhaustive(CALM.crashes(1).timers(1).inFlight(2).queued(3)));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The queues stay short at 40,000 transfers a second, of which the hottest account takes 6,000. The
+ * time is virtual, so these tests say the same on any machine. The first seconds are the hardest:
+ * the hot accounts begin close to their floors.
+ */
+class HotKeysTest {
+  private final Ledger ledger = new Ledger(1);
+
+  @Test
+  void transfersAndReadsShareHotAccountsThatRunOutOfMoney() {
+    run(0);
+    assertThat(ledger.waitMillis(0.99)).isLessThan(30);
+    assertThat(ledger.store.retries).isLessThan(ledger.offered / 100);
+  }
+
+  @Test
+  void snapshotsOfHotAccountsStarveNobody() {
+    run(2_000);
+    assertThat(ledger.waitMillis(0.99)).isLessThan(50);
+  }
+
+  private void run(int snapshotsPerSecond) {
+    for (int second = 0; second < 2; second++) {
+      ledger.offer(40_000, ledger::transfer);
+      ledger.offer(10_000, ledger::balance);
+      ledger.offer(snapshotsPerSecond, ledger::snapshot);
+      ledger.store.simulation.runFor(Duration.ofSeconds(1));
+    }
+    ledger.store.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(ledger.waitMillis(1)).isLessThan(250);
+    assertThat(ledger.money()).isEqualTo(ledger.openingMoney);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the checker cannot see: production settings, elapsed time, and large numbers. */
+class ParticipantTest {
+  private static final Duration RETENTION = Duration.ofHours(1);
+  private static final Bytes KEY = Bytes.of("b");
+  private static final Bytes KEY_ELSEWHERE = Bytes.of("a");
+
+  @Test
+  void anIdIsKeptForTheRetentionTimeAndThenItsDeadlineExpires() {
+    SimulatedStore store = store(1);
+    var outcome = new Outcome(Bytes.EMPTY, Duration.ofMinutes(20).toMillis(), Outcome.COMMITTED);
+    store.simulation.runFor(Duration.ofMinutes(14));
+    assertThat(store.run(claim(KEY, outcome))).isInstanceOf(Vote.Yes.class);
+
+    store.simulation.runFor(RETENTION);
+    assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Known(outcome));
+
+    store.simulation.runFor(RETENTION.dividedBy(4));
+    assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Expired());
+  }
+
+  @Test
+  void votesIdsAndDeletedKeysLeaveNothingBehind() {
+    SimulatedStore store = store(1);
+    for (Bytes key : keys(600)) {
+      store.run(claim(key, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED)));
+      store.run(new Op.Set(key, key), new Op.Delete(key));
+    }
+    store.simulation.runFor(RETENTION.multipliedBy(2));
+    assertThat(store.tables.getFirst().rows)
+        .containsOnlyKeys(RowKeys.CENSUS, RowKeys.GENERATION, RowKeys.WATERMARKS);
+  }
+
+  @Test
+  void aScanFindsEachKeyOnceEvenIfMoreShareACursorThanFitAPage() {
+    SimulatedStore store = store(1);
+    var keys = new ArrayList<>(keys(50));
+    keys.addAll(List.of(Bytes.of("{t}bqvryp"), Bytes.of("{t}otvpdc")));
+    assertThat(Cursors.of(keys.get(50))).isEqualTo(Cursors.of(keys.get(51)));
+    keys.forEach(key -> store.run(new Op.Set(key, key)));
+    store.run(new Op.Delete(keys.removeFirst()));
+
+    var found = new ArrayList<Bytes>();
+    for (long cursor = 0; cursor != Cursors.END; ) {
+      Shard.Keys page = store.scan(cursor, 1);
+      found.addAll(page.keys());
+      cursor = page.next();
+    }
+    assertThat(found).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void concurrentAddsCannotOverflowTogether() {
+    for (long start : List.of(Long.MAX_VALUE - 1, Long.MIN_VALUE + 1)) {
+      SimulatedStore store = store(2);
+      store.run(new Op.Add(KEY, start));
+      var votes = new ArrayList<Vote>();
+      for (int count = 0; count < 2; count++) {
+        Part add = Part.of(new Op.Add(KEY, Long.signum(start)));
+        store.transact(List.of(add, Part.of(new Op.Get(KEY_ELSEWHERE))), votes::addAll);
+      }
+      store.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(votes).containsOnlyOnce(new Vote.Declined(0, Failure.OVERFLOW));
+    }
+  }
+
+  @Test
+  void aFloodIsTurnedAwayAtTheDoor() {
+    SimulatedStore store = store(1);
+    store.simulation.runFor(Duration.ofMillis(1));
+    var votes = new ArrayList<Vote>();
+    keys(20_000).forEach(key -> store.transact(List.of(Part.of(new Op.Add(key, 1))), votes::addAll));
+    store.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(votes).hasSize(Settings.production(RETENTION).limits().requests());
+    assertThat(store.otherReplies)
+        .hasSize(20_000 - votes.size())
+        .containsOnly(new Shard.Overloaded(0));
+    assertThat(store.run(new Op.Add(KEY, 1))).isInstanceOf(Vote.Yes.class);
+  }
+
+  private static SimulatedStore store(int shards) {
+    return new SimulatedStore(shards, Map.of(), Settings.production(RETENTION));
+  }
+
+  private static Part claim(Bytes id, Outcome outcome) {
+    return new Part(Optional.of(new Part.Claim(id, outcome)), List.of());
+  }
+
+  private static List<Bytes> keys(int count) {
+    return IntStream.range(0, count).mapToObj(number -> Bytes.of("key" + number)).toList();
+  }
+}
