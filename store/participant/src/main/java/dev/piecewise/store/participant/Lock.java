@@ -92,7 +92,10 @@ final class Lock {
     for (Party waiter : waiters) {
       if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
         Ticket.Rank oldest = waiter.ticket().rank;
-        return holders.stream().map(Party::ticket).filter(it -> oldest.isOlderThan(it.rank)).toList();
+        return holders.stream()
+            .map(Party::ticket)
+            .filter(it -> oldest.isOlderThan(it.rank))
+            .toList();
       }
     }
     return List.of();

@@ -115,7 +115,8 @@ final class Locks {
    * When a key changes hands, everyone who can share it with the new holder comes along. Strict
    * order would let readers and adders alternate one by one, at a commit round for each.
    */
-  private void grantTurns(Lock lock, List<Lock.Party> waiters, long generation, Consumer<Ticket> grant) {
+  private void grantTurns(
+      Lock lock, List<Lock.Party> waiters, long generation, Consumer<Ticket> grant) {
     Lock opened = null;
     for (Lock.Party waiter : waiters) {
       if (mayGo(waiter.ticket(), generation, opened)) {
@@ -135,7 +136,8 @@ final class Locks {
       Lock.Key key = keyIn(need.row(), generation);
       // A ticket that will hold nothing delays nobody, so it need not mind the queue.
       if (ticket.spansShards()
-          && (lock.withholds(need, key) || (lock != opened && lock.delaysElder(ticket, need, key)))) {
+          && (lock.withholds(need, key)
+              || (lock != opened && lock.delaysElder(ticket, need, key)))) {
         return false;
       }
       if (!lock.admits(need, key)) {

@@ -59,7 +59,8 @@ final class Reign {
   }
 
   Participant.Status status() {
-    return new Participant.Status(isServing(), decisions.undecided().size(), decisions.inDoubt(), voting.waiters());
+    return new Participant.Status(
+        isServing(), decisions.undecided().size(), decisions.inDoubt(), voting.waiters());
   }
 
   void take(Shard.Request request, Context context) {

@@ -63,7 +63,8 @@ final class Ledger {
   }
 
   void snapshot(Consumer<List<Vote>> answer) {
-    store.transact(pairOnTwoShards().stream().map(key -> Part.of(new Op.Get(key))).toList(), answer);
+    store.transact(
+        pairOnTwoShards().stream().map(key -> Part.of(new Op.Get(key))).toList(), answer);
   }
 
   /** A request that was refused or never answered counts as infinitely slow. */

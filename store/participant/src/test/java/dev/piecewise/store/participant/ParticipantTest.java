@@ -88,7 +88,8 @@ class ParticipantTest {
     SimulatedStore store = store(1);
     store.simulation.runFor(Duration.ofMillis(1));
     var votes = new ArrayList<Vote>();
-    keys(20_000).forEach(key -> store.transact(List.of(Part.of(new Op.Add(key, 1))), votes::addAll));
+    keys(20_000)
+        .forEach(key -> store.transact(List.of(Part.of(new Op.Add(key, 1))), votes::addAll));
     store.simulation.runFor(Duration.ofSeconds(1));
     assertThat(votes).hasSize(Settings.production(RETENTION).limits().requests());
     assertThat(store.otherReplies)

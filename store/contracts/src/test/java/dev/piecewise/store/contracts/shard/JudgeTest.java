@@ -30,9 +30,12 @@ class JudgeTest {
   void aPartThatReadsOrWritesTooMuchIsDeclined() {
     Cell large = Cell.ABSENT.holding(Bytes.wrap(new byte[Meaning.MAX_VALUE_BYTES]));
     List<Op> reads = Collections.nCopies(10, new Op.Get(KEY));
-    assertThat(vote(Judge.first(KEPT), large, reads)).isEqualTo(new Vote.Declined(8, Failure.TOO_LONG));
+    assertThat(vote(Judge.first(KEPT), large, reads))
+        .isEqualTo(new Vote.Declined(8, Failure.TOO_LONG));
     List<Op> appends =
-        IntStream.range(0, 17).<Op>mapToObj(n -> new Op.Append(Bytes.ofLong(n), Bytes.EMPTY)).toList();
+        IntStream.range(0, 17)
+            .<Op>mapToObj(n -> new Op.Append(Bytes.ofLong(n), Bytes.EMPTY))
+            .toList();
     assertThat(vote(Judge.first(KEPT), large, appends))
         .isEqualTo(new Vote.Declined(16, Failure.TOO_LONG));
   }

@@ -42,10 +42,13 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
 
   /** The first shard is real, and must refine the model that stands in for the others. */
   Check refinement(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
-    return refinement(name, coordinators(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
+    return refinement(
+        name, coordinators(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
   }
 
-  /** The same beside real shards, which have far fewer states than a model that may ask any time. */
+  /**
+   * The same beside real shards, which have far fewer states than a model that may ask any time.
+   */
   Check refinementBesideReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
     return refinement(name, coordinators(errands, habits), this::real);
   }
@@ -60,7 +63,8 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
         .faults(faults(map.owners().stream().flatMap(it -> it.nodes().stream()).toList()));
   }
 
-  private Check refinement(String name, Piece coordinators, Function<ShardMap.Owner, Piece> fellow) {
+  private Check refinement(
+      String name, Piece coordinators, Function<ShardMap.Owner, Piece> fellow) {
     ShardMap.Owner first = map.owners().getFirst();
     return Check.named(name)
         .of(real(first))

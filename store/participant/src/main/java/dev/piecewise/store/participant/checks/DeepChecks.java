@@ -47,7 +47,8 @@ final class DeepChecks {
   }
 
   private static Check bank() {
-    return keepingBooks(Cluster.of(TIGHT, 3, 2, 2).allReal("participant.safety.bank", Workloads.BANK, ERRATIC))
+    return keepingBooks(
+            Cluster.of(TIGHT, 3, 2, 2).allReal("participant.safety.bank", Workloads.BANK, ERRATIC))
         .reaches("two replicas serve", Books::twoServeOneShard)
         .reaches("three attempts hold keys on a shard", view -> Books.mostUndecided(view) >= 3)
         .reachesMark("resolved to commit", "asked about a forgotten attempt", "overloaded")
@@ -55,7 +56,9 @@ final class DeepChecks {
   }
 
   private static Check poverty() {
-    return keepingBooks(Cluster.of(TIGHT, 2, 1).allReal("participant.safety.poverty", Workloads.POVERTY, THOROUGH))
+    return keepingBooks(
+            Cluster.of(TIGHT, 2, 1)
+                .allReal("participant.safety.poverty", Workloads.POVERTY, THOROUGH))
         .reachesMark("wounded a younger holder", "refused as busy")
         .search(Search.deep(STORMY, 2_000, 400));
   }
@@ -80,12 +83,15 @@ final class DeepChecks {
   private static Check agingRefinement() {
     Cluster cluster = Cluster.of(TIGHT, 2, 1).agingUpTo(LAST_GENERATION + 1);
     return refinement("long-lived", cluster, Workloads.LONG_LIVED, 300)
-        .onlyWhile("generation <= " + LAST_GENERATION, it -> Books.generation(it) <= LAST_GENERATION)
+        .onlyWhile(
+            "generation <= " + LAST_GENERATION, it -> Books.generation(it) <= LAST_GENERATION)
         .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1);
   }
 
   private static Check coordinatorsDie() {
-    return keepingBooks(Cluster.of(TIGHT, 2, 2, 2).allReal("participant.progress.coordinators-die", Workloads.BANK, ERRATIC))
+    return keepingBooks(
+            Cluster.of(TIGHT, 2, 2, 2)
+                .allReal("participant.progress.coordinators-die", Workloads.BANK, ERRATIC))
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
         .reachesMark("resolved to commit", "resolved to abort", "forgot votes")

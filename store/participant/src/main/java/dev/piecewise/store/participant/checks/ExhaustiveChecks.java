@@ -49,7 +49,8 @@ final class ExhaustiveChecks {
   private static Check besideModel() {
     return Cluster.of(PLAIN, 1, 1)
         .refinement("participant.refines-shard.resolution", Workloads.ONE_TRANSFER, ONCE)
-        .reachesMark("resolved to commit", "resolved to abort", "refused an attempt unseen") .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));
+        .reachesMark("resolved to commit", "resolved to abort", "refused an attempt unseen")
+        .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));
   }
 
   private static Check staleLeader() {

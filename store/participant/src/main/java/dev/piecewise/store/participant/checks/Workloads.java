@@ -40,8 +40,6 @@ final class Workloads {
   static final List<Errand> TWO_DEBITS =
       List.of(transfer(0, 0, HERE, THERE, 1), transfer(0, 1, HERE, THERE, 2));
 
-  
-
   static final List<Errand> WRITE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), readVersion(HERE));
 
@@ -67,7 +65,8 @@ final class Workloads {
           increments(1),
           transfer(1, 0, HERE, THERE, 3),
           transact(1, 3, Part.of(new Op.Add(HERE, 1), debit(HERE, 2)), Part.of(new Op.Get(THERE))),
-          transact(0, 4, Part.of(new Op.Get(HERE), debit(ALSO_HERE, 1)), Part.of(new Op.Add(THERE, 1))),
+          transact(
+              0, 4, Part.of(new Op.Get(HERE), debit(ALSO_HERE, 1)), Part.of(new Op.Add(THERE, 1))),
           transact(2, 5, Part.of(new Op.Increment(ALSO_HERE, -1))),
           readVersion(HERE),
           read(new Op.Get(ALSO_HERE)));
@@ -90,7 +89,8 @@ final class Workloads {
           swap(2, ALSO_HERE, HERE, 5),
           swap(3, ALSO_HERE, HERE, 1),
           swap(4, HERE, ALSO_HERE, 2),
-          transact(0, 5, Part.of(new Op.Get(HERE), new Op.Get(ALSO_HERE)), Part.of(new Op.Get(THERE))),
+          transact(
+              0, 5, Part.of(new Op.Get(HERE), new Op.Get(ALSO_HERE)), Part.of(new Op.Get(THERE))),
           readVersion(HERE));
 
   /** One shard: an id is tried again, perhaps after it is forgotten. */
@@ -131,11 +131,13 @@ final class Workloads {
 
   /** A transfer within the first shard, in an attempt that spans both. */
   private static Errand swap(long age, Bytes from, Bytes to, long amount) {
-    return transact(0, age, Part.of(debit(from, amount), new Op.Add(to, amount)), Part.of(new Op.Get(THERE)));
+    return transact(
+        0, age, Part.of(debit(from, amount), new Op.Add(to, amount)), Part.of(new Op.Get(THERE)));
   }
 
   private static Errand increments(long age) {
-    return transact(0, age, Part.of(new Op.Increment(HERE, 1)), Part.of(new Op.Increment(THERE, -1)));
+    return transact(
+        0, age, Part.of(new Op.Increment(HERE, 1)), Part.of(new Op.Increment(THERE, -1)));
   }
 
   private static Errand transact(long stamp, long age, Part... parts) {

@@ -136,7 +136,8 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   private long unansweredBeside(Call call) {
     ShardMap.Owner owner = map.ownerOf(call.routed.slot());
     return calls.stream()
-        .filter(it -> it.requests > 0 && !it.answered && map.ownerOf(it.routed.slot()).equals(owner))
+        .filter(
+            it -> it.requests > 0 && !it.answered && map.ownerOf(it.routed.slot()).equals(owner))
         .count();
   }
 

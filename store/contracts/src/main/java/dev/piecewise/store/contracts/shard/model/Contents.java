@@ -6,10 +6,10 @@ import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
-import java.util.List;
-import java.util.Optional;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** A shard's keys and ids, as its committed attempts have left them. */
 public record Contents(Map<Bytes, Cell> cells, Map<Bytes, Dated> ids) {

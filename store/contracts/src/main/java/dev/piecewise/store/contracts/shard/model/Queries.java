@@ -59,7 +59,7 @@ final class Queries {
             .apply(read.part())
             .filter(vote -> !query.answers.contains(vote))
             .ifPresent(query.answers::add);
- query.answers.sort(Comparator.comparing(Vote::toString));
+        query.answers.sort(Comparator.comparing(Vote::toString));
       }
     }
   }

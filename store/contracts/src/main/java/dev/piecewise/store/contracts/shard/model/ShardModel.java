@@ -279,7 +279,7 @@ public final class ShardModel implements SharedModel<Object> {
     ballot.vote = ballot.vote == null ? Vote.Refused.CONFLICT : ballot.vote;
     ballot.castable = false;
     ballot.askers.put(asker, false);
- if (asker.face().equals(Fellow.SHARD)) {
+    if (asker.face().equals(Fellow.SHARD)) {
       var resolved = new Fellow.Resolved(attempt, ballot.slot, Stance.of(ballot.vote));
       context.send(asker.as(Fellow.SHARD), resolved);
       return;
@@ -295,7 +295,7 @@ public final class ShardModel implements SharedModel<Object> {
   private void forget(Attempt attempt, Ref<?> asker, Context context) {
     Ballot ballot = ballots.get(attempt);
     watermarks.seal(attempt.stamp() + 1);
- reconsider();
+    reconsider();
     ballot.askers.put(asker, false);
     context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, ballot.slot));
     hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));

@@ -16,13 +16,15 @@ public final class Shards {
   private Shards() {}
 
   /** Stands in for one shard, which starts with those of the {@code cells} that are its own. */
-  public static Piece model(ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging) {
+  public static Piece model(
+      ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging) {
     var addresses = new ArrayList<Ref<?>>();
     for (int node : map.rangesOf(shard).getFirst().owner().nodes()) {
       addresses.add(Shard.at(node, shard));
       addresses.add(Fellow.at(node, shard));
     }
-    return Piece.model("shard model").share(() -> new ShardModel(map, shard, cells, aging), addresses);
+    return Piece.model("shard model")
+        .share(() -> new ShardModel(map, shard, cells, aging), addresses);
   }
 
   /** Stands in for every shard of a map, while time stands still. */
@@ -44,6 +46,9 @@ public final class Shards {
 
   /** All the shards of a map, real or model, held to their promises. */
   public static Piece promising(Piece shards, Map<Bytes, Cell> cells) {
-    return shards.watchedBy("one vote", OneVote::new).watchedBy("each id once", EachIdOnce::new).watchedBy("fresh reads", () -> new FreshReads(cells));
+    return shards
+        .watchedBy("one vote", OneVote::new)
+        .watchedBy("each id once", EachIdOnce::new)
+        .watchedBy("fresh reads", () -> new FreshReads(cells));
   }
 }

@@ -67,24 +67,27 @@ final class Watermarks {
         .allMatch(it -> settledBelow.getOrDefault(it.shard(), 0L) > attempt.stamp());
   }
 
-  void offer(Actions actions, List<Integer> nodes, long oldestUndecidedStamp, Runnable afterSealing) {
+  void offer(
+      Actions actions, List<Integer> nodes, long oldestUndecidedStamp, Runnable afterSealing) {
     if (!marks.isEmpty() && !fellows().isEmpty()) {
       actions.mishap("ask for a seal", context -> askForSeal(nodes, context));
     }
     askers.forEach(
         (below, waiting) -> {
           if (below <= oldestUndecidedStamp) {
-            waiting.forEach((asker, owed) -> offerAnswer(actions, below, asker, owed, afterSealing));
+            waiting.forEach(
+                (asker, owed) -> offerAnswer(actions, below, asker, owed, afterSealing));
           }
         });
   }
 
-  private void offerAnswer(Actions actions, long below, Ref<Fellow.Message> asker, boolean owed, Runnable afterSealing) {
+  private void offerAnswer(
+      Actions actions, long below, Ref<Fellow.Message> asker, boolean owed, Runnable afterSealing) {
     Consumer<Context> answer =
         context -> {
           seal(below);
- afterSealing.run();
- askers.get(below).put(asker, false);
+          afterSealing.run();
+          askers.get(below).put(asker, false);
           context.send(asker, new Fellow.Settled(shard, below));
         };
     Steps.willIf(owed, actions, "tell " + asker + " all is settled below " + below, answer);
