@@ -124,13 +124,11 @@ final class Decisions {
     }
   }
 
-  /** Resolves a holder now, unless that has begun. */
+  /** Resolves a holder now, and aborts it if it is still waiting for keys elsewhere. */
   void wound(Ticket ticket, Context context) {
-    Holder holder = holders.get(ticket.attempt);
-    if (holder.gap == 0) {
-      context.mark("wounded a younger holder");
-      askFellows(holder, context);
-    }
+    context.mark("wounded a younger holder");
+    ticket.wounded = true;
+    askFellows(holders.get(ticket.attempt), context);
   }
 
   void patrol(Context context) {
@@ -157,7 +155,8 @@ final class Decisions {
     Ticket ticket = holder.ticket;
     for (int slot : ticket.slots) {
       if (slot != ticket.part.slot() && !holder.stances.containsKey(slot)) {
-        var resolve = new Fellow.Resolve(ticket.attempt, slot, context.self(Fellow.SHARD));
+        var resolve =
+            new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, context.self(Fellow.SHARD));
         ShardMap.Owner fellow = desk.map.ownerOf(slot);
         for (int node : fellow.nodes()) {
           desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);

@@ -24,7 +24,17 @@ final class Lock {
   private Need.Mode mode;
 
   private long generation;
+  private long heldDelta;
+  private long heldDebits;
+
+  /**
+   * What has to be left after all debits, for every holder's floor to hold. It is not lowered when
+   * a holder leaves; at worst that makes someone wait for the others to leave too.
+   */
+  private long required;
+
   private long waitingDelta;
+  private int waitingDebits;
 
   /** Whether a need can join the holders. */
   boolean admits(Need need, Key key) {
@@ -54,13 +64,11 @@ final class Lock {
    * pending. Without one, the debits would queue for ever longer.
    */
   boolean isShort(Key key) {
-    if (waiters.isEmpty() || key.number().isEmpty()) {
+    if (waitingDebits == 0 || key.number().isEmpty()) {
       return false;
     }
-    long afterAll = key.number().getAsLong() + waitingDelta;
-    for (Party holder : holders) {
-      afterAll += mode == Need.Mode.ADD ? holder.need().delta() : 0;
-    }
+    long afterAll =
+        key.number().getAsLong() + waitingDelta + (mode == Need.Mode.ADD ? heldDelta : 0);
     for (Party waiter : waiters) {
       if (waiter.need().isDebit()) {
         return afterAll < waiter.need().least() + waiter.need().delta();
@@ -87,14 +95,19 @@ final class Lock {
     return false;
   }
 
-  /** The holders that are younger than a waiter who needs them gone. */
+  /** Whether a waiter is stuck here, and so is everyone who minds the queue behind it. */
+  boolean stopsQueue(Need need, Key key) {
+    return !need.isCredit() && !admits(need, key) && (!need.isDebit() || isShort(key));
+  }
+
+  /** The holders, not yet wounded, that are younger than a waiter who needs them gone. */
   List<Ticket> youngerObstacles(Key key) {
     for (Party waiter : waiters) {
       if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
         Ticket.Rank oldest = waiter.ticket().rank;
         return holders.stream()
             .map(Party::ticket)
-            .filter(it -> oldest.isOlderThan(it.rank))
+            .filter(it -> !it.wounded && oldest.isOlderThan(it.rank))
             .toList();
       }
     }
@@ -102,9 +115,19 @@ final class Lock {
   }
 
   void hold(Party party, Key key) {
+    long own = party.need().least() + party.need().debit();
+    required = holders.isEmpty() ? own : Math.max(required, own);
+    heldDelta += party.need().delta();
+    heldDebits += party.need().debit();
     holders.add(party);
     mode = party.need().modeOn(key.number());
     generation = key.generation();
+  }
+
+  void release(Party party) {
+    holders.remove(party);
+    heldDelta -= party.need().delta();
+    heldDebits -= party.need().debit();
   }
 
   void enqueue(Party party) {
@@ -114,11 +137,13 @@ final class Lock {
     }
     waiters.add(place, party);
     waitingDelta += party.need().delta();
+    waitingDebits += party.need().isDebit() ? 1 : 0;
   }
 
   void dequeue(Party party) {
     waiters.remove(party);
     waitingDelta -= party.need().delta();
+    waitingDebits -= party.need().isDebit() ? 1 : 0;
   }
 
   boolean isIdle() {
@@ -127,12 +152,7 @@ final class Lock {
 
   /** Escrow: an add's worst case is that every other debit commits before it, and no credit. */
   private boolean keepsEveryFloor(Need newcomer, Key key) {
-    long afterAllDebits = key.number().orElseThrow() + newcomer.debit();
-    long required = newcomer.least() + newcomer.debit();
-    for (Party holder : holders) {
-      afterAllDebits += holder.need().debit();
-      required = Math.max(required, holder.need().least() + holder.need().debit());
-    }
-    return afterAllDebits >= required;
+    long afterAllDebits = key.number().orElseThrow() + heldDebits + newcomer.debit();
+    return afterAllDebits >= Math.max(required, newcomer.least() + newcomer.debit());
   }
 }

@@ -73,7 +73,7 @@ final class Locks {
   void release(Ticket ticket) {
     for (Need need : ticket.needs) {
       Lock lock = lockOf(need);
-      lock.holders.remove(new Lock.Party(ticket, need));
+      lock.release(new Lock.Party(ticket, need));
       stir(need.row(), lock);
     }
   }
@@ -123,6 +123,9 @@ final class Locks {
         boolean inTurn = !waiter.need().isCredit() || waiter.equals(lock.waiters.getFirst());
         grant.accept(waiter.ticket());
         opened = inTurn && waiter.ticket().spansShards() ? lock : opened;
+      } else if (opened == null
+          && lock.stopsQueue(waiter.need(), keyIn(waiter.need().row(), generation))) {
+        return;
       }
     }
   }

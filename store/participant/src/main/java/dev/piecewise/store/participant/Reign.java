@@ -73,7 +73,7 @@ final class Reign {
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {
         if (accepts(client, desk.owns(slot), desk.admission.hasRoomToResolve(), context)) {
-          start(new Task.Challenge(attempt, slot, client), context);
+          start(new Task.Challenge(attempt, slot, true, client), context);
         }
       }
       case Shard.Scan scan ->
@@ -89,9 +89,9 @@ final class Reign {
 
   void take(Fellow.Message message, Context context) {
     switch (message) {
-      case Fellow.Resolve(var attempt, int slot, var asker) -> {
+      case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) -> {
         if (desk.owns(slot) && desk.admission.hasRoomToResolve()) {
-          start(new Task.Challenge(attempt, slot, asker), context);
+          start(new Task.Challenge(attempt, slot, insists, asker), context);
         }
       }
       case Fellow.Seal seal -> {

@@ -10,7 +10,7 @@ sealed interface Task permits Ticket, Task.Challenge, Task.Recovery, Task.Expiry
   List<Bytes> rows();
 
   /** A coordinator or a fellow shard wants a vote, even if it has to be a refusal. */
-  record Challenge(Attempt attempt, int slot, Ref<?> asker) implements Task {
+  record Challenge(Attempt attempt, int slot, boolean insists, Ref<?> asker) implements Task {
     @Override
     public List<Bytes> rows() {
       return List.of(RowKeys.vote(attempt));

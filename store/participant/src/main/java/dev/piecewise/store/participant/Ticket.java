@@ -42,6 +42,9 @@ final class Ticket implements Task {
   /** How many patrols have found it waiting. */
   int patrols;
 
+  /** Whether it has been found holding keys that an older ticket needs. */
+  boolean wounded;
+
   private Ticket(
       Attempt attempt, Rank rank, List<Integer> slots, Part part, Ref<Shard.Reply> client) {
     this.attempt = attempt;

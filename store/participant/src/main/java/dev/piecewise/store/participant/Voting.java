@@ -65,6 +65,11 @@ final class Voting {
   /** Tells the vote on an attempt, after refusing it if there was none. */
   void challenge(Task.Challenge challenge, Context context) {
     Attempt attempt = challenge.attempt();
+    if (waiting.containsKey(attempt) && !challenge.insists()) {
+      // It is slow, not stalled. Refusing it would only add its retry to the queue it is in.
+      workspace.leave(challenge);
+      return;
+    }
     if (waiting.containsKey(attempt)) {
       context.mark("refused a waiter on request");
       refuse(stopWaiting(attempt), Vote.Refused.CONFLICT, context);

@@ -53,7 +53,7 @@ final class Ledger {
 
   void transfer(Consumer<List<Vote>> answer) {
     List<Bytes> pair = pairOnTwoShards();
-    long amount = 1 + random.nextInt(100);
+    long amount = 1L + random.nextInt(100);
     Part debit = Part.of(new Op.Add(pair.getFirst(), -amount, 0));
     store.transact(List.of(debit, Part.of(new Op.Add(pair.getLast(), amount))), answer);
   }

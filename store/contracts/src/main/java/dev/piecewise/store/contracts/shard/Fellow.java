@@ -20,8 +20,13 @@ public final class Fellow {
   /** From one shard to another. */
   public sealed interface Message {}
 
-  /** Asks for the vote on a part, and has it refused if there is none yet. */
-  public record Resolve(Attempt attempt, int slot, Ref<Message> asker) implements Message {}
+  /**
+   * Asks for the vote on a part, and has it refused if the shard has not heard of it.
+   *
+   * @param insists whether to refuse it even if it is there, waiting for its keys
+   */
+  public record Resolve(Attempt attempt, int slot, boolean insists, Ref<Message> asker)
+      implements Message {}
 
   /** Answers a {@link Resolve}, unless the attempt is forgotten: then nobody is in doubt. */
   public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}

@@ -136,9 +136,13 @@ public final class ShardModel implements SharedModel<Object> {
 
   private void take(Fellow.Message message) {
     switch (message) {
-      case Fellow.Resolve(Attempt attempt, int slot, Ref<Fellow.Message> asker) -> {
+      case Fellow.Resolve(
+              Attempt attempt,
+              int slot,
+              boolean insists,
+              Ref<Fellow.Message> asker) -> {
         if (owns(slot)) {
-          ballot(attempt, slot, asker).challenged = true;
+          ballot(attempt, slot, asker).challenged |= insists;
         }
       }
       case Fellow.Resolved(Attempt attempt, int slot, Stance stance) -> {
@@ -183,7 +187,8 @@ public final class ShardModel implements SharedModel<Object> {
       if (slot != ballot.slot) {
         boolean needed = ballot.held != null && !ballot.fellows.containsKey(slot);
         String name = "resolve " + attempt + " at slot " + slot;
-        Steps.willIf(needed, actions, name, context -> resolve(attempt, slot, context));
+        Steps.willIf(needed, actions, name, context -> resolve(attempt, slot, false, context));
+        actions.mishap(name + " at once", context -> resolve(attempt, slot, true, context));
       }
     }
   }
@@ -266,11 +271,11 @@ public final class ShardModel implements SharedModel<Object> {
     reconsider();
   }
 
-  private void resolve(Attempt attempt, int slot, Context context) {
+  private void resolve(Attempt attempt, int slot, boolean insists, Context context) {
     ShardMap.Owner fellow = map.ownerOf(slot);
     Ref<Fellow.Message> asker = Fellow.at(context.choose(owner.nodes()), shard());
     Ref<Fellow.Message> replica = Fellow.at(context.choose(fellow.nodes()), fellow.shard());
-    context.send(replica, new Fellow.Resolve(attempt, slot, asker));
+    context.send(replica, new Fellow.Resolve(attempt, slot, insists, asker));
   }
 
   /** Tells the vote, which is a refusal if there was none. */
