@@ -46,8 +46,9 @@ final class ExhaustiveChecks {
         .search(Search.exhaustive(CALM.inFlight(2).queued(3)));
   }
 
+  /** The model asks without end, so only the participant's own limit keeps its queues short. */
   private static Check besideModel() {
-    return Cluster.of(PLAIN, 1, 1)
+    return Cluster.of(Participants.plain(1), 1, 1)
         .refinement("participant.refines-shard.resolution", Workloads.ONE_TRANSFER, ONCE)
         .reachesMark("resolved to commit", "resolved to abort", "refused an attempt unseen")
         .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));

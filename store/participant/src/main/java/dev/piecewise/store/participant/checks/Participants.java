@@ -16,12 +16,7 @@ public final class Participants {
   private static final Duration ANY = Duration.ofMillis(1);
 
   /** The fewest states: no limit is met, and no advice is given unasked. */
-  public static final Settings PLAIN =
-      new Settings(
-          new Settings.Limits(64, 1 << 20, 64, 1 << 20, 1, 0),
-          new Settings.Patience(ANY, 1, 1, 2),
-          ANY,
-          Optional.empty());
+  public static final Settings PLAIN = plain(64);
 
   /** A handful of requests meets every limit. */
   public static final Settings TIGHT =
@@ -32,6 +27,15 @@ public final class Participants {
           Optional.empty());
 
   private Participants() {}
+
+  /** Plain settings with room for only so many requests. */
+  public static Settings plain(int requests) {
+    return new Settings(
+        new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0),
+        new Settings.Patience(ANY, 1, 1, 2),
+        ANY,
+        Optional.empty());
+  }
 
   /** The same settings, with ids and deleted keys kept for one generation. */
   public static Settings aging(Settings settings) {
