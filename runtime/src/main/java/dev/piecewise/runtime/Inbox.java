@@ -4,11 +4,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What other threads have posted to a lane. Local links may neither drop nor block, so it is
- * bounded from outside: once it is congested, the node takes nothing more from peers or clients.
+ * bounded from outside. While a storage thread lags, the event loops that feed it wait; and while
+ * any inbox is congested, the node takes nothing more from peers or clients.
  */
 final class Inbox {
   /** What an input is assumed to hold, on top of any known size. */
@@ -19,14 +21,18 @@ final class Inbox {
   /** Only machines that feed each other without limit can get this far. */
   static final int MAX_INPUTS = 1 << 22;
 
-  private record Bundle(List<Input> inputs, long bytes) {}
+  /** Nobody knows how large a local message is, so time stands in for size. */
+  private static final long LAGGING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private record Bundle(List<Input> inputs, long bytes, long postedNanos) {}
 
   private final Queue<Bundle> bundles = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   /** Returns false if the inbox has overflowed. */
   boolean add(List<Input> inputs, long knownBytes) {
-    var bundle = new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size());
+    var bundle =
+        new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size(), System.nanoTime());
     long total = bytes.addAndGet(bundle.bytes());
     bundles.add(bundle);
     return total <= (long) MAX_INPUTS * INPUT_BYTES;
@@ -48,6 +54,12 @@ final class Inbox {
 
   boolean isEmpty() {
     return bundles.isEmpty();
+  }
+
+  boolean isLagging() {
+    Bundle oldest = bundles.peek();
+    return oldest != null
+        && (isCongested() || System.nanoTime() - oldest.postedNanos() > LAGGING_NANOS);
   }
 
   boolean isCongested() {

@@ -26,6 +26,7 @@ final class Lane {
   final EventExecutor executor;
   final Pool pool;
 
+  private final List<Lane> slower;
   private final Services services;
   private final Inbox inbox = new Inbox();
   private final Queue<Input> ready = new ArrayDeque<>();
@@ -40,7 +41,9 @@ final class Lane {
   private Future<?> alarm;
   private long alarmNanos;
 
-  Lane(EventExecutor executor, Pool pool, Services services) {
+  /** It takes no turn while one of the {@code slower} lanes lags. They must not wait for it. */
+  Lane(EventExecutor executor, Pool pool, List<Lane> slower, Services services) {
+    this.slower = slower;
     this.executor = executor;
     this.pool = pool;
     this.services = services;
@@ -113,6 +116,11 @@ final class Lane {
 
   private void turn() {
     try {
+      if (mustWait()) {
+        services.health().mark("runtime: waits for a storage thread");
+        var _ = executor.schedule(turn, 1, TimeUnit.MILLISECONDS);
+        return;
+      }
       // Taking no more than a turn can handle leaves any backlog where it is measured.
       inbox.drainTo(ready, TURN_INPUTS - ready.size());
       readyDueTimers();
@@ -129,6 +137,15 @@ final class Lane {
     } catch (RuntimeException | Error e) {
       services.health().fail(e);
     }
+  }
+
+  private boolean mustWait() {
+    for (Lane lane : slower) {
+      if (lane.inbox.isLagging()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns false if the node has ended. */

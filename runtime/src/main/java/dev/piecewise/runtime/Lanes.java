@@ -19,8 +19,10 @@ final class Lanes {
     eventLoops = Transport.newGroup(settings.eventLoops, "loop");
     storageThreads =
         new DefaultEventExecutorGroup(settings.storageThreads, new DefaultThreadFactory("storage"));
-    eventLoops.forEach(loop -> all.add(new Lane(loop, Pool.EVENT_LOOPS, services)));
-    storageThreads.forEach(thread -> all.add(new Lane(thread, Pool.STORAGE_THREADS, services)));
+    storageThreads.forEach(
+        thread -> all.add(new Lane(thread, Pool.STORAGE_THREADS, List.of(), services)));
+    List<Lane> storage = List.copyOf(all);
+    eventLoops.forEach(loop -> all.add(new Lane(loop, Pool.EVENT_LOOPS, storage, services)));
   }
 
   EventLoopGroup eventLoops() {

@@ -134,7 +134,7 @@ public final class Node implements AutoCloseable {
   /** Sends from outside. What one thread sends to one local machine arrives in order. */
   public <M> void send(Ref<M> to, M message) {
     if (to.node() != id) {
-      Lane lane = lanes.all().getFirst();
+      Lane lane = lanes.inTurn(Pool.EVENT_LOOPS, 0);
       lane.post(new Input.Chore(() -> lane.send(to, message)));
       return;
     }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 final class Leaf {
   static final int MAX_ROWS = 128;
 
+  private static final int TAIL_ROWS = 4;
   private static final int KEY_END = 0;
   private static final int OFFSET = 1;
   private static final int LENGTH = 2;
@@ -29,6 +30,10 @@ final class Leaf {
   int ceiling(Bytes key) {
     int low = 0;
     int high = size;
+    // Logs grow at the end, which is also the part that is still in the processor's cache.
+    if (size > TAIL_ROWS && compare(size - TAIL_ROWS, key) < 0) {
+      low = size - TAIL_ROWS + 1;
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compare(middle, key) < 0) {

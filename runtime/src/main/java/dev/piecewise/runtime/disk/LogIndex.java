@@ -24,6 +24,9 @@ final class LogIndex {
   /** By the least key that each may hold. There is always one for the empty key. */
   private final NavigableMap<Bytes, Leaf> leaves = new TreeMap<>(Map.of(Bytes.EMPTY, new Leaf()));
 
+  /** Takes nearly every write of a log, which is spared the search. */
+  private Map.Entry<Bytes, Leaf> last = leaves.lastEntry();
+
   private long liveBytes;
 
   LogIndex(String owner) {
@@ -56,7 +59,8 @@ final class LogIndex {
   }
 
   void put(Bytes key, Location location) {
-    Map.Entry<Bytes, Leaf> entry = leaves.floorEntry(key);
+    Map.Entry<Bytes, Leaf> entry =
+        key.compareTo(last.getKey()) >= 0 ? last : leaves.floorEntry(key);
     Leaf leaf = entry.getValue();
     int row = leaf.ceiling(key);
     if (leaf.hasKeyAt(row, key)) {
@@ -69,6 +73,7 @@ final class LogIndex {
     if (leaf.size() >= Leaf.MAX_ROWS) {
       leaves.put(entry.getKey(), leaf.splitOffLowerHalf());
       leaves.put(leaf.key(0), leaf);
+      last = leaves.lastEntry();
     }
   }
 
@@ -88,6 +93,7 @@ final class LogIndex {
         each.remove();
       }
     }
+    last = leaves.lastEntry();
   }
 
   synchronized long liveBytes() {

@@ -153,11 +153,12 @@ final class Peer {
   }
 
   private void dial() {
-    if (address == null) {
+    Channel channel = address == null ? null : network.dial(this, address);
+    // There may be no socket to be had, if clients hold every file descriptor.
+    if (channel == null || !channel.isOpen()) {
       giveUp();
       return;
     }
-    Channel channel = network.dial(this, address);
     dialling = channel;
     unansweredTicks = 1;
     channel.closeFuture().addListener(_ -> closed(channel));
