@@ -51,9 +51,11 @@ final class Agreement {
   }
 
   private static Stream<Integer> nodesOf(Check check) {
-    return check.surrounding(check.subject()).composition().parts().stream()
-        .flatMap(Part::addresses)
-        .map(Ref::node);
+    return nodesOf(check.surrounding(check.subject()));
+  }
+
+  private static Stream<Integer> nodesOf(Piece piece) {
+    return piece.composition().parts().stream().flatMap(Part::addresses).map(Ref::node);
   }
 
   /**
@@ -92,6 +94,40 @@ final class Agreement {
                   post.pieces,
                   post.faces);
             });
+    if (plan.anySize() == null) {
+      plan.whole().stream()
+          .flatMap(posts)
+          .forEach(
+              post ->
+                  requireSeesEveryCrash(
+                      plan,
+                      post,
+                      plan.checks().stream()
+                          .filter(
+                              check ->
+                                  posts
+                                      .apply(check.surrounding(check.subject()))
+                                      .anyMatch(post::equals))));
+    }
+  }
+
+  /** A monitor sees all crashes, but a node that only a model's real piece uses never crashes. */
+  private static void requireSeesEveryCrash(Plan plan, Post post, Stream<Check> watched) {
+    List<Integer> nodes =
+        plan.whole().stream()
+            .flatMap(Agreement::nodesOf)
+            .filter(plan.checks().getFirst().faults()::mayCrash)
+            .distinct()
+            .sorted()
+            .toList();
+    if (watched.noneMatch(check -> nodesOf(check).toList().containsAll(nodes))) {
+      throw refusal(
+          plan,
+          "no check shows the monitor \"%s\" the crashes of nodes %s. Give the models an address on"
+              + " each",
+          post.name,
+          nodes);
+    }
   }
 
   /** A monitor, the real pieces that it watches, and the interfaces of theirs that it sees. */

@@ -62,6 +62,9 @@ public final class Checker {
 
   private Verdict search() {
     Search last = check.search();
+    if (last.bounds().most(Bounds.Limit.CRASHES) > 0 && session.wiring.crashes.isEmpty()) {
+      covered.add("no node can crash");
+    }
     List<History> starts = List.of(History.EMPTY);
     if (last instanceof Search.Staged staged) {
       starts = find(staged);

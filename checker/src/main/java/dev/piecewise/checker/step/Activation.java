@@ -149,7 +149,8 @@ public final class Activation implements ModelContext, Disk {
               + ", which holds a mutable "
               + mutable.getSimpleName(),
           piece(),
-          "Whoever shares it could change it later. Use records, Bytes and List.copyOf.");
+          "Whoever shares it could change it later. Use records with no equals of their own, Bytes"
+              + " and List.copyOf.");
     }
   }
 

@@ -181,10 +181,11 @@ public final class Wiring {
           "which no piece owns",
           "Add the piece that binds it, or its model.");
     }
-    if (route.part() != part) {
+    if (route.part() != part || route.root == null) {
       for (Scope.Hiding hiding : composition.hidings()) {
         if (hiding.face().equals(address.face())
-            && hiding.contains(part) != hiding.contains(route.part())) {
+            && (hiding.contains(part) != hiding.contains(route.part())
+                || (hiding.contains(part) && isOnlyClaimedOutside(hiding, address)))) {
           throw misuse(
               part,
               message,
@@ -195,6 +196,17 @@ public final class Wiring {
       }
     }
     return route;
+  }
+
+  /**
+   * A sibling's model does not bind the sibling's private interfaces, yet the address is theirs.
+   */
+  private boolean isOnlyClaimedOutside(Scope.Hiding hiding, Ref<?> address) {
+    List<Part> parts = composition.parts();
+    return !address.isGenerated()
+        && parts.subList(hiding.from(), hiding.to()).stream()
+            .noneMatch(each -> each.claims(address))
+        && parts.stream().anyMatch(each -> each.claims(address));
   }
 
   /**

@@ -137,8 +137,8 @@ final class Freezer {
           where()
               + " holds a "
               + object.getClass().getName()
-              + ", which cannot be copied. Use plain classes, records, arrays and the usual"
-              + " java.util collections.");
+              + ", which cannot be copied. Use plain classes, records with no equals of their own,"
+              + " arrays and the usual java.util collections.");
     }
     // The JDK's comparators are closed to reflection, and have no state that changes.
     tokens.add(new Frozen.Kept(object, object.getClass()));

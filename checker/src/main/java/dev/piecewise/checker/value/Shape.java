@@ -176,7 +176,19 @@ final class Shape {
         || Disk.class.isAssignableFrom(type)) {
       return Kind.UNSUPPORTED;
     }
-    return type.isRecord() ? Kind.RECORD : type.isHidden() ? Kind.LAMBDA : Kind.OBJECT;
+    if (type.isRecord()) {
+      return hasOwnEquals(type) ? Kind.UNSUPPORTED : Kind.RECORD;
+    }
+    return type.isHidden() ? Kind.LAMBDA : Kind.OBJECT;
+  }
+
+  /** States are merged by their values' equality. The compiler's own method is final. */
+  private static boolean hasOwnEquals(Class<?> record) {
+    try {
+      return !Modifier.isFinal(record.getMethod("equals", Object.class).getModifiers());
+    } catch (NoSuchMethodException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static Field[] fieldsOf(Class<?> type) {

@@ -12,6 +12,7 @@ import dev.piecewise.checker.oracle.naive.Enumerator;
 import dev.piecewise.checker.oracle.naive.Enumerator.Finding;
 import dev.piecewise.checker.oracle.systems.Scenario;
 import dev.piecewise.checker.oracle.systems.Snapshot;
+import dev.piecewise.checker.oracle.systems.Weather;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
@@ -61,9 +62,11 @@ class SameVerdictsTest {
               // The checker lists all states before it looks for stuck ones, so they must be few.
               Enumerator.judge(Scenario.of(scenario.parts(), scenario.weather()));
               // It may or may not come across a stuck state that lies beyond the bounds.
+              Weather calmed = scenario.weather().calmed();
               boolean beyond =
-                  !Enumerator.judge(scenario).fails()
-                      && Enumerator.judge(scenario.in(scenario.weather().calmed())).fails();
+                  !calmed.equals(scenario.weather())
+                      && !Enumerator.judge(scenario).fails()
+                      && Enumerator.judge(scenario.in(calmed)).fails();
               return beyond ? "stuck only beyond the bounds" : compare(seed, scenario);
             });
 

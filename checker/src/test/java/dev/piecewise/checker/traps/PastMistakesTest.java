@@ -1,6 +1,9 @@
 package dev.piecewise.checker.traps;
 
+import static dev.piecewise.checker.Violation.Kind.ASSERTION;
+import static dev.piecewise.checker.Violation.Kind.COMPOSITION;
 import static dev.piecewise.checker.Violation.Kind.INVARIANT;
+import static dev.piecewise.checker.Violation.Kind.MONITOR;
 import static dev.piecewise.checker.Violation.Kind.NONDETERMINISM;
 import static dev.piecewise.checker.traps.Toy.A;
 import static dev.piecewise.checker.traps.Toy.B;
@@ -15,7 +18,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
@@ -30,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Each of these is a mistake that the checker once made. See journal/checking-the-checker.md. */
@@ -199,5 +205,78 @@ class PastMistakesTest extends Trap {
             .by(check(talker))
             .atAnySize("it has no size"),
         "monitor \"silence\"");
+  }
+
+  @Test
+  void aHiddenMessageToASiblingDoesNotVanishWhenItsModelStandsIn() {
+    Piece left =
+        real("left", A.at(0), Map.of(START, says(C.at(1), "boo")))
+            .and(real("left back", C.at(0), Map.of()));
+    Piece right =
+        real("right", B.at(1), Map.of())
+            .and(
+                real(
+                    "right back",
+                    C.at(1),
+                    Map.of("boo", (_, _) -> Require.that(false, "it is left in peace"))));
+    assertBreaks(check(left.and(right)), ASSERTION);
+
+    assertBreaks(
+        check(left.hide(C))
+            .refines(model("left model", A.at(0), Map.of()))
+            .within(model("right model", B.at(1), Map.of())),
+        COMPOSITION);
+  }
+
+  @Test
+  void aMonitorMustBeCheckedAgainstEveryCrashThatItSeesInTheWhole() {
+    Supplier<Monitor> calm =
+        () -> event -> Require.that(!(event instanceof Event.Crashed), "nothing crashes");
+    Piece actual = real("a", A.at(0), Map.of()).and(real("helper", C.at(1), Map.of())).hide(C);
+    Piece model = model("m", A.at(0), Map.of());
+    Check used = crashingOnce(check(model.watchedBy("calm", calm)), 1, Crash.INTACT_DISK);
+    assertHolds(used);
+    assertBreaks(used.of(actual.watchedBy("calm", calm)), MONITOR);
+
+    assertRefused(
+        Plan.named("plan")
+            .about(actual.watchedBy("calm", calm))
+            .by(used, used.of(actual).refines(model)),
+        "crashes of nodes [1]");
+  }
+
+  @Test
+  void aBudgetForCrashesThatCannotHappenIsNotPassedOffAsUsed() {
+    Check check =
+        check(real("a", A.at(0), Map.of())).search(Search.exhaustive(Bounds.standard().crashes(3)));
+
+    assertThat(assertHolds(check).summary()).contains("no node can crash");
+  }
+
+  private record Ballot(int number, String note) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Ballot that && number == that.number;
+    }
+
+    @Override
+    public int hashCode() {
+      return number;
+    }
+  }
+
+  @Test
+  void recordsThatCallThemselvesEqualAreNotTakenForOne() {
+    Reaction picks =
+        (toy, context) -> toy.kept = new Ballot(1, context.choose(List.of("good", "bad")));
+    Check check = check(real("a", A.at(0), Map.of(START, picks)));
+
+    assertBreaks(
+        check.invariant(
+            "good",
+            view ->
+                !(view.only(Toy.class).kept instanceof Ballot(_, String note)
+                    && note.equals("bad"))),
+        NONDETERMINISM);
   }
 }
