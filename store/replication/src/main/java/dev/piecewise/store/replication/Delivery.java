@@ -19,6 +19,7 @@ final class Delivery {
   /** After a fetch, or with a log on an older disk, this may be ahead of the log. */
   private long applied;
 
+  private long taken;
   private long saved;
   private int hint = NOBODY;
   private long reigns;
@@ -33,7 +34,13 @@ final class Delivery {
     Require.ofSender(!open, "Open answers a start or a Fetch, once");
     open = true;
     applied = position;
+    taken = position;
     saved = position;
+  }
+
+  void onTaken(long position) {
+    Require.ofSender(position <= applied, "a client takes only what it was given");
+    taken = position;
   }
 
   void onSaved(long position) {
@@ -62,6 +69,11 @@ final class Delivery {
     return open && applied >= log.base().position();
   }
 
+  /** Whether the client is whole, and near enough to the commit index to lead at short notice. */
+  boolean hasCaughtUp() {
+    return isWhole() && log.positionAt(log.commitIndex()) - taken <= settings.batching().backlog();
+  }
+
   /** Whether the client's disk is older than the log's base, and it has yet to be told. */
   boolean hasGap() {
     return open && !isWhole();
@@ -84,19 +96,16 @@ final class Delivery {
     }
   }
 
-  /** A replica that is catching up does it in bursts, since it shares its thread with others. */
+  /** A reign's client limits its own proposals, and must hear of them before anyone else does. */
   void applyCommitted(Context context) {
     if (!isWhole()) {
       return;
     }
     long committed = log.positionAt(log.commitIndex());
-    long end = reigning ? committed : Math.min(committed, applied + settings.batching().entries());
+    long end = reigning ? committed : Math.min(committed, taken + settings.batching().backlog());
     while (applied < end) {
       var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
       tell(new Log.Apply(applied, command.value()), context);
-    }
-    if (applied < committed) {
-      context.soon(Reminder.Plain.APPLY_MORE);
     }
   }
 

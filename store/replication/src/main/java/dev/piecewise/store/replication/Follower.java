@@ -43,7 +43,7 @@ final class Follower {
     log.commitUpTo(Math.min(append.commit(), verified));
     forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
     if (append.cleared().filter(cleared -> cleared == self.incarnation()).isPresent()
-        && client.isWhole()) {
+        && client.hasCaughtUp()) {
       self.becomeTrusted(context);
     }
     // New entries are acknowledged once they are synced, but a read need not wait for the disk.

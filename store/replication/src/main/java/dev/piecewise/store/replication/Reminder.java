@@ -9,8 +9,7 @@ sealed interface Reminder {
     HEARTBEAT,
     /** The requests that were waiting have been taken, and can go out as one batch. */
     FLUSH,
-    ENTRIES_SYNCED,
-    APPLY_MORE
+    ENTRIES_SYNCED
   }
 
   record FollowerSuspected(int node) implements Reminder {}

@@ -49,7 +49,9 @@ public final class Replica implements Machine<Object> {
         log.commitIndex(),
         log.durableIndex(),
         log.lastIndex(),
-        client.applied());
+        log.base().position(),
+        client.applied(),
+        log.positionAt(log.lastIndex()));
   }
 
   /** The last entry that this replica knows to be committed. */
@@ -100,7 +102,6 @@ public final class Replica implements Machine<Object> {
         leader.advance(context);
       }
       case Plain.ENTRIES_SYNCED -> onSynced(context);
-      case Plain.APPLY_MORE -> {}
       case Reminder.FollowerSuspected(int node) -> {
         leader.onSuspected(node);
         stepDownIfCutOff(context);
@@ -120,6 +121,7 @@ public final class Replica implements Machine<Object> {
           leader.advance(context);
         }
       }
+      case Log.Taken(long position) -> client.onTaken(position);
       case Log.Saved(long position) -> client.onSaved(position);
       case Log.Propose(long reign, Object command) when client.isIn(reign) ->
           leader.propose(command, context);

@@ -9,7 +9,9 @@ package dev.piecewise.store.replication;
  * @param trusted false from each start until it has caught up and counts again
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param baseIndex the entries up to here are forgotten
+ * @param forgotten the position at {@code baseIndex}
  * @param applied the position that its client has been given
+ * @param stored the position at {@code lastIndex}
  */
 public record ReplicaStatus(
     int node,
@@ -24,4 +26,6 @@ public record ReplicaStatus(
     long commitIndex,
     long durableIndex,
     long lastIndex,
-    long applied) {}
+    long forgotten,
+    long applied,
+    long stored) {}

@@ -6,7 +6,7 @@ import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.Map;
 
-/** What a node needs in order to run a {@link Replica}. */
+/** What a node needs in order to run a {@link Replica}, and to look at its disk. */
 public final class Replication {
   /** The interfaces that a replica serves. The first is its main one. */
   public static final List<Interface<?>> INTERFACES = List.of(Log.REPLICA, Raft.PEER);
@@ -24,5 +24,15 @@ public final class Replication {
    */
   public static Map<Bytes, Object> foundingRows(List<Integer> members) {
     return StoredLog.foundingRows(members);
+  }
+
+  /** The term on a replica's disk. */
+  public static long termIn(Map<Bytes, Object> rows) {
+    return Standing.termIn(rows::get);
+  }
+
+  /** The entry at an index on a replica's disk, or null. */
+  public static Object entryIn(Map<Bytes, Object> rows, long index) {
+    return StoredLog.entryIn(rows::get, index);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 
 /** A replica's tunables. Safety depends on none of them. */
@@ -8,7 +9,7 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
   public static ReplicationSettings standard() {
     return new ReplicationSettings(
         new Timing(Duration.ofMillis(500), Duration.ofSeconds(2), Duration.ofMillis(100), 4, 10),
-        new Batching(256, 64 << 10, 16),
+        new Batching(256, 64 << 10, 16, 4 * Log.PACE),
         new Retention(64, 64L << 20, 1L << 30));
   }
 
@@ -35,11 +36,12 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
       Duration heartbeat, Duration patience, Duration retry, int silentBeats, int handBackBeats) {}
 
   /**
-   * @param entries the most in one message, and the most that a follower applies in one go
+   * @param entries the most in one message
    * @param bytes a message takes no more entries once it is this large
    * @param window how many messages of entries may be on their way to one follower
+   * @param backlog how many commands may wait for a follower's client; at least {@link Log#PACE}
    */
-  public record Batching(int entries, int bytes, int window) {}
+  public record Batching(int entries, int bytes, int window, int backlog) {}
 
   /**
    * How long commands are kept once the client has saved them. A follower that needs one that is

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.util.function.Function;
 
 /**
  * Who this replica is, its term, and whether its word counts.
@@ -26,7 +27,11 @@ final class Standing {
   Standing(Context context) {
     node = context.self().node();
     incarnation = context.incarnation();
-    term = context.disk().get(TERM) instanceof Long stored ? stored : 0;
+    term = termIn(context.disk()::get);
+  }
+
+  static long termIn(Function<Bytes, Object> disk) {
+    return disk.apply(TERM) instanceof Long stored ? stored : 0;
   }
 
   int node() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * A replica's entries, and how many of them are durable and committed. Memory holds only the marks,
@@ -49,6 +50,12 @@ final class StoredLog {
 
   static Map<Bytes, Object> foundingRows(List<Integer> members) {
     return Map.of(BASE, origin(Membership.of(members)));
+  }
+
+  /** The entry at an index above the base, or null. */
+  static Object entryIn(Function<Bytes, Object> disk, long index) {
+    Object mark = disk.apply(key(MARKS, index));
+    return mark != null ? mark : disk.apply(key(COMMANDS, index));
   }
 
   private static Mark origin(Membership members) {

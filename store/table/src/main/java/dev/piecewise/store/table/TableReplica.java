@@ -112,6 +112,9 @@ public final class TableReplica implements Machine<Object> {
       reign.applied(context);
     }
     saver.applied(position, batch, context);
+    if (position % Log.PACE == 0) {
+      context.send(context.self(Log.REPLICA), new Log.Taken(position));
+    }
   }
 
   private void lend(Copying.Want want, Context context) {

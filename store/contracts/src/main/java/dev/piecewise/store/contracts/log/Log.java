@@ -25,6 +25,9 @@ public final class Log {
   /** In {@link Follow}: no leader is known. */
   public static final int NOBODY = -1;
 
+  /** A client sends {@link Taken} for each position that is a multiple of this. */
+  public static final int PACE = 256;
+
   private Log() {}
 
   /** A command that may be large says so, and the log keeps its messages within bounds. */
@@ -50,6 +53,12 @@ public final class Log {
 
   /** Asks whether this reign is still the newest. Within a reign, ids rise and are above 0. */
   public record Confirm(long reign, long id) implements Request {}
+
+  /**
+   * The client has handled an {@link Apply}. A replica that is catching up waits for these, so that
+   * its backlog stays in the log, on disk, and not in the client's queue.
+   */
+  public record Taken(long position) implements Request {}
 
   /**
    * The client holds everything up to a position that it has applied, durably, and can give other

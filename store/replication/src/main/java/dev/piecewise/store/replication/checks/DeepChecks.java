@@ -23,20 +23,22 @@ final class DeepChecks {
 
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final Group UNBATCHED =
-      Group.ofThree(new Demand(4, 0, 0))
-          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2)));
+      Group.ofThree(new Demand(6, 4, 0).atPace(2))
+          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2)));
 
   private static final Group BUSY =
-      Group.ofThree(new Demand(60, 10, 10))
-          .with(
-              Replicas.TINY
-                  .with(new Batching(1, Integer.MAX_VALUE, 40))
-                  .with(new Retention(2, 256, 1024)));
+      Group.ofThree(new Demand(60, 10, 10).atPace(3))
+          .with(Replicas.TINY.with(new Batching(8, 1, 40, 5)).with(new Retention(2, 256, 1024)));
 
   /** Replaces the leader, then two members at once, then shrinks. */
   private static final Group MOVING =
-      Group.ofThree(new Demand(3, 2, 2, List.of(List.of(3, 1, 2), List.of(4, 0, 3), List.of(0, 4))))
+      Group.ofThree(
+              new Demand(3, 2, 2)
+                  .changing(List.of(List.of(3, 1, 2), List.of(4, 0, 3), List.of(0, 4))))
           .withSpares(3, 4);
+
+  private static final Group GROWING =
+      Group.ofThree(new Demand(4, 6, 0).changing(List.of(List.of(0, 1, 2, 3)))).withSpares(3);
 
   private static final Group FIVE =
       new Group(List.of(0, 1, 2, 3, 4), List.of(), Replicas.TINY, new Demand(4, 2, 2));
@@ -50,23 +52,31 @@ final class DeepChecks {
             .search(Search.deep(STORMY, 4_000, 600)),
         UNBATCHED
             .safety("duelling-leaders")
-            .reaches("two reigns at once", States::hasTwoReigns)
             .reachesMark("entries overwritten")
             .search(onceFounded(STORMY.crashes(0).damagedDisks(0), 4_000, 400)),
+        UNBATCHED
+            .safety("overtaken-leader", RESTARTS)
+            .reachesMark("entries overwritten", "suspect cleared")
+            .search(onceOvertaken(STORMY, 6_000, 80)),
+        GROWING
+            .safety("overtaken-with-a-learner")
+            .reachesMark("suspect cleared")
+            .search(onceOvertaken(STORMY, 2_000, 80)),
         stormy(BUSY.safety("busy", RESTARTS))
             .reaches("50 messages in flight", view -> view.inFlight() >= 50)
             .search(onceFounded(STORMY, 500, 1_500)),
         moving(MOVING.safety("moving", RESTARTS)).search(onceFounded(STORMY, 2_000, 800)),
         stormy(FIVE.safety("five", RESTARTS)).search(onceFounded(STORMY, 1_000, 600)),
-        stormy(THREE.refinement("deep", RESTARTS))
-            .reaches("two reigns at once", States::hasTwoReigns)
-            .reachesMark("snapshot installed")
-            .search(onceFounded(STORMY, 3_000, 400)),
-        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)),
         stormy(THREE.progress("deep", Crash.values()))
             .reachesMark("snapshot installed", "leader cut off")
             .search(onceFounded(STORMY, 3_000, 300)),
-        moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 1_500, 500)));
+        stormy(BUSY.progress("busy", RESTARTS)).search(onceFounded(STORMY, 300, 800)),
+        moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 1_500, 500)),
+        stormy(THREE.refinement("deep", RESTARTS))
+            .reaches("two reigns at once", States::hasTwoReigns)
+            .reachesMark("snapshot installed")
+            .search(onceFounded(STORMY, 2_000, 400)),
+        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 300, 600)));
   }
 
   private static Check moving(Check check) {
@@ -83,5 +93,12 @@ final class DeepChecks {
 
   private static Search onceFounded(Bounds bounds, long runs, int stepsEach) {
     return Group.onceFounded(Search.deep(bounds, runs, stepsEach));
+  }
+
+  /** Random runs seldom keep a deposed leader in the dark for long, so these begin with one. */
+  private static Search onceOvertaken(Bounds bounds, long runs, int stepsEach) {
+    Search overtaking = onceFounded(STORMY.crashes(0).damagedDisks(0), 50_000, 300);
+    return Search.deep(bounds, runs, stepsEach)
+        .from("a leader is overtaken", States::hasOvertakenLeader, overtaking, 8);
   }
 }

@@ -22,7 +22,7 @@ final class ExhaustiveChecks {
   private static final Group ONE_READ = Group.ofThree(new Demand(1, 1, 0));
   private static final Group ONE_SNAPSHOT = Group.ofThree(new Demand(1, 0, 1));
   private static final Group ONE_CHANGE =
-      Group.ofThree(new Demand(0, 0, 0, List.of(List.of(3, 1, 2)))).withSpares(3);
+      Group.ofThree(new Demand(0, 0, 0).changing(List.of(List.of(3, 1, 2)))).withSpares(3);
 
   private static final Bounds CALM = Bounds.standard().timers(0).inFlight(2).queued(2);
   private static final Bounds ONE_CRASH = CALM.crashes(1).damagedDisks(1);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Real replicas with any client, and the three kinds of check that are made of them. */
 record Group(
     List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
-  private static final String NAME = "";
+  static final String NAME = "";
 
   static Group ofThree(Demand demand) {
     return new Group(List.of(0, 1, 2), List.of(), Replicas.TINY, demand);
@@ -37,7 +37,7 @@ record Group(
 
   Check safety(String name, Crash... crashes) {
     Piece system = Logs.promising(replicas()).and(clients());
-    return Invariants.addTo(named("safety." + name, crashes).of(system));
+    return Durability.addTo(Invariants.addTo(named("safety." + name, crashes).of(system)));
   }
 
   Check refinement(String name, Crash... crashes) {

@@ -20,7 +20,9 @@ public final class Replicas {
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
-          new Timing(ANY, ANY, ANY, 2, 1), new Batching(2, Integer.MAX_VALUE, 2), Retention.NONE);
+          new Timing(ANY, ANY, ANY, 2, 1),
+          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE),
+          Retention.NONE);
 
   private Replicas() {}
 

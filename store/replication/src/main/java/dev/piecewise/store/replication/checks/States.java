@@ -28,6 +28,12 @@ final class States {
     return client(view).leaders() > 1;
   }
 
+  /** A deposed leader does not know it, and its successor has applied something that it lacks. */
+  static boolean hasOvertakenLeader(View view) {
+    return hasTwoReigns(view)
+        && any(view, each -> each.leading() && each.stored() < client(view).highestApplied());
+  }
+
   static boolean isChangingMembers(View view) {
     return any(view, each -> each.members().isChanging());
   }
@@ -80,11 +86,11 @@ final class States {
     return any(view, each -> stalled.test(each.members()));
   }
 
-  private static List<ReplicaStatus> statuses(View view) {
+  static List<ReplicaStatus> statuses(View view) {
     return replicas(view).stream().map(Replica::status).toList();
   }
 
-  private static AnyLogClient client(View view) {
+  static AnyLogClient client(View view) {
     return view.only(AnyLogClient.class);
   }
 }

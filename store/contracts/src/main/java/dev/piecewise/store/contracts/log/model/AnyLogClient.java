@@ -18,10 +18,20 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
    * The most that all the clients ask for in a run.
    *
    * @param changes the members to ask for, in turn
+   * @param pace stands for {@link Log#PACE}, which no search would reach
    */
-  public record Demand(int proposals, int confirms, int saves, List<List<Integer>> changes) {
+  public record Demand(
+      int proposals, int confirms, int saves, List<List<Integer>> changes, int pace) {
     public Demand(int proposals, int confirms, int saves) {
-      this(proposals, confirms, saves, List.of());
+      this(proposals, confirms, saves, List.of(), Log.PACE);
+    }
+
+    public Demand changing(List<List<Integer>> members) {
+      return new Demand(proposals, confirms, saves, members, pace);
+    }
+
+    public Demand atPace(int commands) {
+      return new Demand(proposals, confirms, saves, changes, commands);
     }
   }
 
@@ -38,7 +48,8 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     long reign;
 
     int unapplied;
-    long unconfirmed;
+    long asked;
+    long confirmed;
     List<Integer> wanted;
   }
 
@@ -70,6 +81,10 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     return clients.get(node).applied;
   }
 
+  public long saved(int node) {
+    return clients.get(node).saved;
+  }
+
   public long highestApplied() {
     return clients.values().stream().mapToLong(client -> client.applied).max().orElseThrow();
   }
@@ -87,7 +102,8 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   public boolean isServed() {
     return leaders() == 1
         && clients.values().stream()
-            .allMatch(each -> each.unapplied == 0 && each.unconfirmed == 0 && !awaitsChange(each));
+            .allMatch(
+                each -> each.unapplied == 0 && each.confirmed == each.asked && !awaitsChange(each));
   }
 
   @Override
@@ -97,19 +113,19 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       case Log.Apply(long position, _) -> {
         client.applied = position;
         client.unapplied -= client.reign > 0 ? 1 : 0;
+        if (position % demand.pace() == 0) {
+          context.send(context.self(Log.REPLICA), new Log.Taken(position));
+        }
       }
       case Log.Lead(long reign) -> client.reign = reign;
       case Log.Follow _ -> {
         client.reign = 0;
         client.unapplied = 0;
-        client.unconfirmed = 0;
+        client.asked = 0;
+        client.confirmed = 0;
         client.wanted = null;
       }
-      case Log.Confirmed(_, long id) -> {
-        if (id == client.unconfirmed) {
-          client.unconfirmed = 0;
-        }
-      }
+      case Log.Confirmed(_, long id) -> client.confirmed = id;
       case Log.Fetch fetch -> client.fetch = fetch;
       case Log.MembersChanged(_, var members) -> {
         if (members.equals(client.wanted)) {
@@ -197,8 +213,8 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       actions.may(
           "confirm at " + node,
           context -> {
-            client.unconfirmed = ++confirms;
-            ask(node, new Log.Confirm(client.reign, confirms), context);
+            confirms++;
+            ask(node, new Log.Confirm(client.reign, ++client.asked), context);
           });
     }
     if (changes < demand.changes().size()) {

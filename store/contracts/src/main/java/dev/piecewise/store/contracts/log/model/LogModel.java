@@ -102,6 +102,8 @@ public final class LogModel implements SharedModel<Log.Request> {
         replica.advanceTo(applied);
         saved = Math.max(saved, applied);
       }
+      case Log.Taken(long position) ->
+          Require.ofSender(position <= replica.applied, "a client takes only what it was given");
       case Log.Saved(long position) -> {
         Require.ofSender(position <= replica.applied, "a client saves only what it has applied");
         saved = Math.max(saved, position);

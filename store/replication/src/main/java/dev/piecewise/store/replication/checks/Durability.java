@@ -1,0 +1,69 @@
+package dev.piecewise.store.replication.checks;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.replication.Replication;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * What must be on the disks. The rule for suspects hides any one replica's forgetfulness, so a
+ * missing sync does no visible harm until a second fault. These show it at once.
+ */
+final class Durability {
+  private Durability() {}
+
+  static Check addTo(Check check) {
+    return check
+        .invariant("what counts as synced is on the disk", forEach(Durability::isSynced))
+        .invariant("a leader's votes are on the disks", forEach(Durability::hasDurableVotes))
+        .invariant("a trusted replica forgets only what is saved", forEach(Durability::hasNoGap))
+        .invariant("a trusted replica has made up for its damage", forEach(Durability::isRepaired));
+  }
+
+  private static boolean isSynced(View view, ReplicaStatus replica) {
+    long index = replica.durableIndex();
+    Ref<?> address = address(replica.node());
+    return index <= replica.baseIndex()
+        || Objects.equals(
+            Replication.entryIn(view.disk(address), index),
+            Replication.entryIn(view.durableDisk(address), index));
+  }
+
+  /** Judged only until it reigns, since the members that elected it may then change. */
+  private static boolean hasDurableVotes(View view, ReplicaStatus replica) {
+    if (!replica.elected() || replica.leading()) {
+      return true;
+    }
+    Repairs repairs = view.only(Repairs.class);
+    return replica
+        .members()
+        .isQuorum(
+            node ->
+                repairs.wasDamaged(node)
+                    || States.client(view).isGone(node)
+                    || Replication.termIn(view.durableDisk(address(node))) >= replica.term(),
+            _ -> true);
+  }
+
+  private static boolean hasNoGap(View view, ReplicaStatus replica) {
+    return !replica.trusted() || replica.forgotten() <= States.client(view).saved(replica.node());
+  }
+
+  private static boolean isRepaired(View view, ReplicaStatus replica) {
+    return !replica.trusted()
+        || replica.stored() >= view.only(Repairs.class).owedBy(replica.node());
+  }
+
+  private static Ref<?> address(int node) {
+    return Log.REPLICA.at(node, Group.NAME);
+  }
+
+  private static Predicate<View> forEach(BiPredicate<View, ReplicaStatus> holds) {
+    return view -> !States.any(view, replica -> !holds.test(view, replica));
+  }
+}
