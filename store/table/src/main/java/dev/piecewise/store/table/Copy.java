@@ -2,6 +2,7 @@ package dev.piecewise.store.table;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.table.Table;
 
 /** A copy of another replica's rows that is under way, in key order. */
@@ -56,6 +57,7 @@ final class Copy {
       ask(context);
       return false;
     }
+    Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
     table.skipTo(position, context.disk());
     return true;

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Predicates on real tables that run on the log's model. */
-public final class TableStates {
+final class TableStates {
   private TableStates() {}
 
   /** One replica, beside the commands that it has and has not applied. */
@@ -40,7 +40,7 @@ public final class TableStates {
   }
 
   /** The invariant that copying in place rests on. */
-  public static boolean noRowIsBehind(View view) {
+  static boolean noRowIsBehind(View view) {
     return !any(view, replica -> !replica.oddKeys().stream().allMatch(replica::willRewrite));
   }
 

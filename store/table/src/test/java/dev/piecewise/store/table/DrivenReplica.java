@@ -1,0 +1,155 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/**
+ * One replica that a test steps by hand, at sizes that no search could reach. Syncs are instant.
+ */
+final class DrivenReplica implements Context, Disk {
+  private final int node;
+  private final TableReplica replica;
+  private final NavigableMap<Bytes, Object> rows = new TreeMap<>();
+  private final List<Object> sent = new ArrayList<>();
+  private final Queue<Object> synced = new ArrayDeque<>();
+
+  DrivenReplica(int node, TableSettings settings) {
+    this.node = node;
+    replica = new TableReplica(settings);
+    replica.start(this);
+    sent.clear();
+  }
+
+  /** Delivers a message, and returns what the replica sent. */
+  List<Object> receive(Object message) {
+    replica.receive(message, this);
+    return settle();
+  }
+
+  List<Object> fire(Object timer) {
+    replica.remind(timer, this);
+    return settle();
+  }
+
+  List<Object> apply(Disk.Change... changes) {
+    return receive(new Log.Apply(replica.status().applied() + 1, new Batch(List.of(changes))));
+  }
+
+  NavigableMap<Bytes, Object> rows() {
+    return rows;
+  }
+
+  private List<Object> settle() {
+    while (!synced.isEmpty()) {
+      replica.remind(synced.remove(), this);
+    }
+    List<Object> result = List.copyOf(sent);
+    sent.clear();
+    return result;
+  }
+
+  @Override
+  public Object get(Bytes key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public List<Row> scan(Bytes from, Bytes to, int limit) {
+    return rows.subMap(from, to).entrySet().stream()
+        .limit(limit)
+        .map(entry -> new Row(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  @Override
+  public void write(List<? extends Change> changes) {
+    for (Change change : changes) {
+      switch (change) {
+        case Put(var key, var value) -> rows.put(key, value);
+        case Delete(var key) -> rows.remove(key);
+        case DeleteRange(var from, var to) -> rows.subMap(from, to).clear();
+      }
+    }
+  }
+
+  @Override
+  public void sync(Object reminder) {
+    synced.add(reminder);
+  }
+
+  @Override
+  public Ref<?> self() {
+    return Table.REPLICA.at(node);
+  }
+
+  @Override
+  public <M> void send(Ref<M> to, M message) {
+    sent.add(message);
+  }
+
+  @Override
+  public Disk disk() {
+    return this;
+  }
+
+  @Override
+  public void setTimer(Object reminder, Duration earliest, Duration latest) {}
+
+  @Override
+  public void cancel(Object reminder) {}
+
+  @Override
+  public void mark(String name) {}
+
+  @Override
+  public <M> Ref<M> create(Interface<M> face) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <M> Ref<M> create(Interface<M> face, String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void stop() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onSuspicion(int other, Object reminder) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void soon(Object reminder) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int choose(int bound) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long incarnation() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long clockMillis() {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.piecewise.store.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What no search can judge: sizes in bytes, long scans, and what waits for a timer. */
+class PacingTest {
+  private static final int SAVE_AFTER_COMMANDS = 2;
+  private static final int SAVE_AFTER_BYTES = 50_000;
+  private static final int CHUNK_BYTES = 10_000;
+  private static final int LEND_COMMANDS = 4;
+  private static final Duration ANY = Duration.ofSeconds(1);
+  private static final TableSettings SETTINGS =
+      new TableSettings(
+          SAVE_AFTER_COMMANDS, SAVE_AFTER_BYTES, ANY, CHUNK_BYTES, ANY, 2, ANY, LEND_COMMANDS);
+
+  private record Large(int approximateBytes) implements Table.Sized {}
+
+  private final DrivenReplica source = new DrivenReplica(0, SETTINGS);
+
+  @ParameterizedTest
+  @CsvSource({"63, 1", "64, 1", "65, 1", "128, 1", "5000, 1", "300, 148", "20, 1000000"})
+  void aCopyComesInBoundedChunksAndLeavesOnlyTheSourcesRows(int rows, int valueBytes) {
+    var copier = new DrivenReplica(1, SETTINGS);
+    copier.apply(new Disk.Put(Bytes.of("left over"), 1));
+    for (int row = 0; row < rows; row++) {
+      source.apply(new Disk.Put(Bytes.ofLong(row), new Large(valueBytes)));
+    }
+
+    Object asked = copier.receive(new Log.Fetch(0, rows)).getFirst();
+    while (asked instanceof Copying.Want want) {
+      var chunk = (Copying.Chunk) source.receive(want).getFirst();
+      assertThat((chunk.rows().size() - 1) * (Long.BYTES + valueBytes)).isLessThan(CHUNK_BYTES);
+      List<Object> next = copier.receive(chunk);
+      assertThat(next).hasSize(1);
+      asked = next.getFirst();
+    }
+
+    assertThat(asked).isEqualTo(new Log.Open(rows));
+    assertThat(copier.rows()).isEqualTo(source.rows());
+  }
+
+  @Test
+  void oneLargeCommandIsSavedAtOnce() {
+    assertThat(source.apply(new Disk.Put(Bytes.of("a"), new Large(SAVE_AFTER_BYTES))))
+        .containsExactly(new Log.Saved(1));
+  }
+
+  @Test
+  void theLogMayNotForgetWhileItsTableIsCopied() {
+    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    for (int command = 0; command < LEND_COMMANDS; command++) {
+      assertThat(source.apply()).isEmpty();
+    }
+    assertThat(source.fire(new Saver.LoanOver())).containsExactly(new Log.Saved(LEND_COMMANDS));
+  }
+
+  @Test
+  void aCopyThatNeverEndsCannotMakeTheLogGrowForEver() {
+    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    int beyond = LEND_COMMANDS + SAVE_AFTER_COMMANDS;
+    for (int command = 1; command < beyond; command++) {
+      source.apply();
+    }
+    assertThat(source.apply()).containsExactly(new Log.Saved(beyond));
+  }
+}
