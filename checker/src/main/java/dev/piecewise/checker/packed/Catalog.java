@@ -23,6 +23,10 @@ public final class Catalog {
   final Wiring wiring;
   final Coverage coverage;
   final Observation nothingSeen;
+
+  /** Whether any handler so far has created a machine. */
+  volatile boolean anyCreation;
+
   private final Numbering<Integer, Numbering<Frozen, LocalState>> locals = new Numbering<>();
   private final Numbering<Envelope, Letter> letters = new Numbering<>();
   private final Numbering<Link, Integer> links = new Numbering<>();

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.packed;
 
+import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 
 /**
@@ -32,10 +33,6 @@ final class Commuting {
       return new Footprint(
           bitOf(slot), seen.sightings.isEmpty() ? lower : 0, effects.length - remote, remote);
     }
-
-    private static int bitOf(int slot) {
-      return slot < Integer.SIZE ? 1 << slot : 0;
-    }
   }
 
   private final Catalog catalog;
@@ -49,6 +46,16 @@ final class Commuting {
     enabled = rules.reductions() && !rules.calm() && catalog.wiring.check.constraints().isEmpty();
     mostInFlight = rules.bounds().most(Limit.IN_FLIGHT);
     mostQueued = rules.bounds().most(Limit.QUEUED);
+  }
+
+  static int bitOf(int slot) {
+    return slot < Integer.SIZE ? 1 << slot : 0;
+  }
+
+  /** The slots whose steps are all redundant, whatever they do. They were all run before. */
+  int whollyRedundant(State state) {
+    boolean unbounded = mostInFlight == Bounds.UNLIMITED && mostQueued == Bounds.UNLIMITED;
+    return unbounded && !catalog.anyCreation ? state.asleep : 0;
   }
 
   int asleepAfter(Footprint step) {

@@ -128,6 +128,9 @@ final class LocalState {
           sighting != null || !oneNode || (letter != null && letter.remote() && !lossy);
       effects[at] =
           new Outcome.Effect(emission.target(), letter, emission.node(), leaves, worthCutting);
+      if (letter == null) {
+        catalog.anyCreation = true;
+      }
       seen[at + 1] = catalog.then(seen[at], sighting);
     }
     LocalState after = catalog.localState(home, audit.after(), audit.frozen());

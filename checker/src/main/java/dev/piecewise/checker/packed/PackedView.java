@@ -7,6 +7,7 @@ import dev.piecewise.checker.step.Local;
 import dev.piecewise.checker.step.Monitors;
 import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.step.StateView;
+import java.util.Arrays;
 
 /** Shows a {@link State} to predicates. */
 public final class PackedView extends StateView {
@@ -15,6 +16,9 @@ public final class PackedView extends StateView {
   private final Budget budget;
   private State state;
   private boolean misled;
+
+  /** The last state seen in each slot. Neighbouring states mostly agree. */
+  private LocalState[] recent = new LocalState[16];
 
   PackedView(Catalog catalog, Rules rules, Budget budget) {
     super(catalog.wiring);
@@ -34,6 +38,19 @@ public final class PackedView extends StateView {
     return misled;
   }
 
+  LocalState localState(int slot) {
+    int number = state.slot(slot);
+    if (slot >= recent.length) {
+      recent = Arrays.copyOf(recent, 2 * slot);
+    }
+    LocalState local = recent[slot];
+    if (local == null || local.number != number) {
+      local = catalog.localState(slot, number);
+      recent[slot] = local;
+    }
+    return local;
+  }
+
   @Override
   protected int localCount() {
     return state.slotCount;
@@ -41,7 +58,7 @@ public final class PackedView extends StateView {
 
   @Override
   protected Local localAt(int slot) {
-    return catalog.localState(slot, state.slot(slot)).specimen();
+    return localState(slot).specimen();
   }
 
   @Override

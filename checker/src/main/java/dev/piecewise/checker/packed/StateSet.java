@@ -26,7 +26,7 @@ public final class StateSet {
   private static final int POSITION_BITS = 40;
   private static final int BLOCK_OVERHEAD_BYTES = 112;
   private static final double MOST_LOAD = 0.8;
-  private static final double GROWTH = 1.5;
+  private static final double GROWTH = 1.8;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -37,6 +37,9 @@ public final class Successors {
   private State state;
   private boolean merged;
 
+  /** A bit for each slot whose handlers need not even be looked up. */
+  private int skipped;
+
   public Successors(Catalog catalog, Rules rules) {
     this.catalog = catalog;
     this.rules = rules;
@@ -66,11 +69,12 @@ public final class Successors {
   public void expand(State from, Sink sink) {
     begin(from, sink);
     boolean busy = rules.calm() && hasLocalWork();
+    skipped = crashes.arePossible() ? 0 : commuting.whollyRedundant(from);
     for (int slot = 0; slot < from.slotCount; slot++) {
-      LocalState local = catalog.localState(slot, from.slots[slot]);
+      LocalState local = view.localState(slot);
       move.input = null;
       for (LocalState.Own own : local.own()) {
-        if (permits(own, busy)) {
+        if (permits(own, busy) && !isSkipped(slot)) {
           take(own.input, local.on(own), KEEP, own.cost);
         }
       }
@@ -120,9 +124,13 @@ public final class Successors {
     crashes.prepare(from, view(from));
   }
 
+  private boolean isSkipped(int slot) {
+    return (skipped & Commuting.bitOf(slot)) != 0;
+  }
+
   private boolean hasLocalWork() {
     for (int slot = 0; slot < state.slotCount; slot++) {
-      for (LocalState.Own own : catalog.localState(slot, state.slots[slot]).own()) {
+      for (LocalState.Own own : view.localState(slot).own()) {
         if (own.calm == Input.Calm.AT_ONCE) {
           return true;
         }
@@ -150,8 +158,8 @@ public final class Successors {
   }
 
   private void deliver(Letter letter, int index) {
-    LocalState local = catalog.localState(letter.slot(), state.slot(letter.slot()));
-    if (!local.awaitsStart) {
+    LocalState local = isSkipped(letter.slot()) ? null : view.localState(letter.slot());
+    if (local != null && !local.awaitsStart) {
       Outcome[] outcomes = local.on(letter);
       int last = index + Math.min(rules.mostCopies(), state.letterCount + 1) - 1;
       if (letter.remote() && last < state.letterCount && state.letters[last] == letter.number()) {

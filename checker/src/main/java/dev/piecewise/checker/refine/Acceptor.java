@@ -4,6 +4,8 @@ import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.refine.ModelStates.Node;
 import dev.piecewise.checker.refine.ModelStates.Transition;
+import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Explanation;
 import dev.piecewise.checker.step.Found;
@@ -38,12 +40,16 @@ public final class Acceptor {
 
   private final Wiring real;
   private final Wiring model;
+  private final Allowance allowance;
+  private final Coverage coverage;
   private final ModelStates states;
   private final Map<Set<Candidate>, Candidates> known = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
   private volatile Candidates start;
 
-  public Acceptor(Wiring real) {
+  public Acceptor(Wiring real, Allowance allowance, Coverage coverage) {
+    this.allowance = allowance;
+    this.coverage = coverage;
     this.real = real;
     model = Wiring.ofModel(real.check);
     states = new ModelStates(model);
@@ -92,6 +98,7 @@ public final class Acceptor {
     if (same != null) {
       return same;
     }
+    coverage.explainedBy(candidates.size());
     bytes.add((long) BYTES_PER_CANDIDATE * candidates.size());
     return known.computeIfAbsent(Set.copyOf(candidates), Candidates::new);
   }
@@ -156,6 +163,7 @@ public final class Acceptor {
   private Set<Candidate> closed(Set<Candidate> candidates) {
     var waiting = new ArrayDeque<>(candidates);
     while (!waiting.isEmpty()) {
+      allowance.requireTimeNowAndThen(candidates.size() - waiting.size());
       Candidate candidate = waiting.remove();
       for (Node next : candidate.state.hidden()) {
         var further = new Candidate(next, candidate.renaming);

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /** One exhaustive pass: every state within some bounds, level by level, on all threads. */
 final class BreadthFirst {
-  private static final int STATES_BETWEEN_CLOCK_READINGS = 16;
+
   private static final long REPORT_EVERY_SECONDS = 5;
 
   private final Session session;
@@ -103,6 +103,7 @@ final class BreadthFirst {
           var expander = new Expander(writers.get(thread));
           for (int index;
               !session.crew.isStopped() && (index = nextBlock.getAndIncrement()) < level.size(); ) {
+            session.allowance.requireTime();
             session.allowance.requireHeap();
             expander.expand(level.get(index));
           }
@@ -152,9 +153,7 @@ final class BreadthFirst {
       } else {
         session.coverage.cutBy(bound.name());
       }
-      if (++visited % STATES_BETWEEN_CLOCK_READINGS == 0) {
-        session.allowance.requireTime();
-      }
+      session.allowance.requireTimeNowAndThen(visited++);
       return !session.crew.isStopped();
     }
   }

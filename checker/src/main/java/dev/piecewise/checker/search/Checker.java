@@ -46,10 +46,12 @@ public final class Checker {
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
       summarize(null);
+      session.allowance.liftTimeLimit();
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
     } catch (GaveUp gaveUp) {
       summarize(gaveUp.getMessage());
+      session.allowance.liftTimeLimit();
       return result(
           Verdict.INCONCLUSIVE,
           null,
@@ -172,6 +174,13 @@ public final class Checker {
   }
 
   private Result result(Verdict verdict, Violation violation, Path trace) {
+    if (check.model().isPresent()) {
+      covered.add(
+          String.format(
+              Locale.ROOT,
+              "up to %,d model states explain a run",
+              session.coverage.mostModelStates()));
+    }
     return new Result(
         check,
         verdict,

@@ -107,6 +107,8 @@ final class DeepSearch {
       } catch (GaveUp gaveUp) {
         if (gaveUp.steps != null) {
           throw gaveUp;
+        } else if (session.allowance.isTimeUp()) {
+          return;
         }
         whyCutShort = gaveUp.getMessage();
         cutShort.increment();

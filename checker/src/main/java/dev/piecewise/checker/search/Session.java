@@ -34,7 +34,7 @@ final class Session {
     wiring = Wiring.of(check);
     coverage = new Coverage(check);
     allowance = new Allowance(options);
-    acceptor = check.model().isPresent() ? new Acceptor(wiring) : null;
+    acceptor = check.model().isPresent() ? new Acceptor(wiring, allowance, coverage) : null;
   }
 
   World newWorld(boolean audited) {
@@ -56,7 +56,7 @@ final class Session {
   void limitAcceptor() {
     if (acceptor != null
         && acceptor.estimatedBytes() > Math.min(MOST_ACCEPTOR_BYTES, options.memoryBytes() / 2)) {
-      acceptor = new Acceptor(wiring);
+      acceptor = new Acceptor(wiring, allowance, coverage);
     }
   }
 }

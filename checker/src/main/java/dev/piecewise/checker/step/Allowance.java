@@ -11,6 +11,8 @@ import java.util.List;
 public final class Allowance {
   public static final String OUT_OF_MEMORY = "ran out of memory";
 
+  private static final int ROUNDS_BETWEEN_CLOCK_READINGS = 16;
+
   /** Beyond this share of the old generation, the JVM would do little but collect garbage. */
   private static final double FULL = 0.9;
 
@@ -22,7 +24,7 @@ public final class Allowance {
           .toList();
 
   private final long startNanos = System.nanoTime();
-  private final Duration time;
+  private volatile Duration time;
 
   public Allowance(Options options) {
     time = options.time();
@@ -44,6 +46,18 @@ public final class Allowance {
     if (isTimeUp()) {
       throw new GaveUp("ran out of time");
     }
+  }
+
+  /** For tight loops, which pass a count of their rounds. */
+  public void requireTimeNowAndThen(int round) {
+    if (round % ROUNDS_BETWEEN_CLOCK_READINGS == ROUNDS_BETWEEN_CLOCK_READINGS - 1) {
+      requireTime();
+    }
+  }
+
+  /** Writing down a violation takes what it takes. */
+  public void liftTimeLimit() {
+    time = null;
   }
 
   public void requireHeap() {

@@ -6,6 +6,7 @@ import dev.piecewise.checker.View;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** What a search has reached and what it was kept from. Thread-safe. */
@@ -13,6 +14,7 @@ public final class Coverage {
   private final Check check;
   private final Set<String> marks = ConcurrentHashMap.newKeySet();
   private final Set<Object> cutBy = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger mostModelStates = new AtomicInteger();
   private volatile List<Condition> unreached;
 
   public Coverage(Check check) {
@@ -49,6 +51,15 @@ public final class Coverage {
 
   public List<String> cutBy() {
     return cutBy.stream().map(Object::toString).sorted().toList();
+  }
+
+  /** Notes how many states of the model explained some run. */
+  public void explainedBy(int modelStates) {
+    mostModelStates.accumulateAndGet(modelStates, Math::max);
+  }
+
+  public int mostModelStates() {
+    return mostModelStates.get();
   }
 
   public void forgetCuts() {
