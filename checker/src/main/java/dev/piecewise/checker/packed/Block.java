@@ -16,7 +16,7 @@ public final class Block {
   int used;
 
   /** {@link State#asleep} for each state, or null once it is no longer needed. */
-  private int[] asleep = new int[64];
+  private int[] asleep = new int[256];
 
   private int count;
 

@@ -25,8 +25,13 @@ public final class StateSet {
 
   private static final int POSITION_BITS = 40;
   private static final int BLOCK_OVERHEAD_BYTES = 112;
+  private static final int ENTRIES_PER_CACHE_LINE = 8;
   private static final double MOST_LOAD = 0.8;
   private static final double GROWTH = 1.8;
+
+  /** A table smaller than this grows twice as fast: moving its entries costs more than its room. */
+  private static final int SMALL_TABLE = 1 << 20;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -98,7 +103,7 @@ public final class StateSet {
     long stamp = lock.writeLock();
     try {
       if (isFull()) {
-        long length = (long) (table.length * GROWTH);
+        long length = (long) (table.length * (table.length < SMALL_TABLE ? 2 * GROWTH : GROWTH));
         requireRoom(
             length < Integer.MAX_VALUE
                 ? Long.BYTES * (length - table.length)
@@ -148,7 +153,10 @@ public final class StateSet {
   /** Reads many entries with nothing in between, so that their cache misses overlap. */
   static void prefetch(long[] table, long[] hashes, int count, long[] into) {
     for (int each = 0; each < count; each++) {
-      into[each] = table[indexOf(hashes[each], table)];
+      int index = indexOf(hashes[each], table);
+      // A run of entries often goes on into the next cache line.
+      into[each] =
+          table[index] + table[Math.min(index + ENTRIES_PER_CACHE_LINE - 1, table.length - 1)];
     }
   }
 

@@ -12,6 +12,7 @@ public final class StateWriter {
   private final int[] ends = new int[BATCH + 1];
   private final long[] hashes = new long[BATCH];
   private final int[] asleep = new int[BATCH];
+  private final int[] firstIndexes = new int[BATCH];
   private final long[] candidates = new long[BATCH];
   private final List<Block> written = new ArrayList<>();
   private byte[] waiting = new byte[4096];
@@ -89,7 +90,9 @@ public final class StateWriter {
     }
   }
 
-  /** Warms the entries of a batch, and then the stored states that they seem to match. */
+  /**
+   * Finds where each state of a batch may belong, and warms the stored states that seem to match.
+   */
   private void prefetch(long[] table) {
     StateSet.prefetch(table, hashes, count, candidates);
     int found = 0;
@@ -100,6 +103,7 @@ public final class StateWriter {
           && !StateSet.hasTag(entry, hashes[each])) {
         index = StateSet.nextIndex(index, table);
       }
+      firstIndexes[each] = index;
       candidates[found] = entry;
       found += entry == 0 ? 0 : 1;
     }
@@ -114,7 +118,7 @@ public final class StateWriter {
     long hash = hashes[each];
     int from = ends[each];
     int to = ends[each + 1];
-    for (int index = StateSet.indexOf(hash, table); ; ) {
+    for (int index = firstIndexes[each]; ; ) {
       long entry = (long) StateSet.ENTRIES.getAcquire(table, index);
       if (entry == 0) {
         if (claim(table, index, hash, from, to)) {

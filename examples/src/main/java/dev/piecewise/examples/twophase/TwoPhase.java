@@ -108,6 +108,7 @@ public final class TwoPhase {
         Observer.report(context.self().node(), next, context);
       }
       stage = next;
+      context.mark(next.name());
     }
   }
 }

@@ -31,7 +31,7 @@ public final class TwoPhaseChecks implements Suite {
         .of(TwoPhase.piece(managers, false))
         .faults(Faults.sticky())
         .invariant("no manager commits while another aborts", TwoPhaseChecks::isConsistent)
-        .reaches("every manager has committed", TwoPhaseChecks::allCommitted);
+        .reachesMark(Stage.COMMITTED.name(), Stage.ABORTED.name());
   }
 
   public static Check refinesTransactionCommit(int managers) {
@@ -40,7 +40,7 @@ public final class TwoPhaseChecks implements Suite {
         .refines(TransactionCommit.piece(managers, true))
         .within(Observer.piece())
         .faults(Faults.sticky())
-        .reaches("every manager has committed", TwoPhaseChecks::allCommitted);
+        .reachesMark(Stage.COMMITTED.name(), Stage.ABORTED.name());
   }
 
   /** Has 34 states. */
@@ -59,14 +59,5 @@ public final class TwoPhaseChecks implements Suite {
       aborted |= manager.stage == Stage.ABORTED;
     }
     return !(committed && aborted);
-  }
-
-  private static boolean allCommitted(View view) {
-    for (ResourceManager manager : view.all(ResourceManager.class)) {
-      if (manager.stage != Stage.COMMITTED) {
-        return false;
-      }
-    }
-    return true;
   }
 }
