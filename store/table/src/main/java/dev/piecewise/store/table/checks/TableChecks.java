@@ -68,7 +68,7 @@ public final class TableChecks implements Suite {
             .search(Search.exhaustive(SMALL.duplicates(1).timers(2).inFlight(2))),
         safety("table.safety.two-copies", TWO, new Demand(ONE_KEY, 2, 0, 0, 0, false), 1)
             .reachesMark("table copied")
-            .search(Search.exhaustive(SMALL.mishaps(2).duplicates(1).inFlight(2))),
+            .search(Search.exhaustive(SMALL.mishaps(2).duplicates(1).timers(1).inFlight(2))),
         safety("table.safety.deep", THREE, BUSY, 2)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
