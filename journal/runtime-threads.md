@@ -5,7 +5,7 @@ average is given where it was noted). They compare options; they do not say what
 `RuntimeBenchmark`, in the runtime's tests, reproduces the single-part ones.
 
 **Problem.** 64 replicas to a process are 192 machines, which exchange on the order of a hundred thousand messages a second,
-on under three cores. A handler takes about a microsecond. Waking a thread or writing to a socket takes ten or more.
+on under three cores. A handler takes a microsecond or a few. Waking a thread or writing to a socket takes ten or more.
 
 **Lanes.** Each thread runs many machines in *turns* of up to 512 inputs. What a turn sends to another thread or node leaves once, at
 its end, so batches grow by themselves as a thread gets busier. A thread for each machine, or a shared work-stealing pool, would
