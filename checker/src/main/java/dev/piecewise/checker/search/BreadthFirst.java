@@ -23,12 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /** One exhaustive pass: every state within some bounds, level by level, on all threads. */
 final class BreadthFirst {
 
+  private static final int BLOCKS_BETWEEN_HEAP_READINGS = 8;
   private static final long REPORT_EVERY_SECONDS = 5;
 
   private final Session session;
@@ -37,6 +38,7 @@ final class BreadthFirst {
   private final StateSet seen;
   private final Map<Bytes, History> starts = new HashMap<>();
   private final List<List<Block>> levels = new ArrayList<>();
+  private double reportedSeconds;
   private volatile boolean misled;
 
   BreadthFirst(Session session, Catalog catalog, Bounds bounds, boolean reductions) {
@@ -65,49 +67,55 @@ final class BreadthFirst {
   }
 
   void run(List<History> from) {
-    List<StateWriter> writers =
-        Stream.generate(() -> new StateWriter(seen)).limit(session.options.threads()).toList();
+    var writer = new StateWriter(seen);
     for (History history : from) {
       State start = catalog.pack(session.resume(history, 0, true), true);
       starts.putIfAbsent(start.toBytes(), history);
-      writers.getFirst().add(start);
+      writer.add(start);
     }
-    writers.getFirst().flush();
-    double reported = session.allowance.elapsedSeconds();
-    for (List<Block> level = writers.getFirst().takeBlocks(); !level.isEmpty(); ) {
-      expand(level, writers);
+    writer.flush();
+    for (List<Block> level = writer.takeBlocks(); !level.isEmpty(); ) {
+      List<Block> next = expand(level);
       level.forEach(Block::wake);
       levels.add(level);
-      level = writers.stream().flatMap(writer -> writer.takeBlocks().stream()).toList();
-      if (session.allowance.elapsedSeconds() > reported + REPORT_EVERY_SECONDS) {
-        reported = session.allowance.elapsedSeconds();
-        session
-            .options
-            .progress()
-            .accept(
-                String.format(
-                    Locale.ROOT,
-                    "%s: depth %d, %,d states",
-                    session.check.name(),
-                    levels.size(),
-                    states()));
-      }
+      level = next;
+      reportNowAndThen();
     }
   }
 
-  private void expand(List<Block> level, List<StateWriter> writers) {
+  private List<Block> expand(List<Block> level) {
     var nextBlock = new AtomicInteger();
+    var writers = new ConcurrentLinkedQueue<StateWriter>();
     session.crew.together(
-        Math.min(writers.size(), level.size()),
-        thread -> {
-          var expander = new Expander(writers.get(thread));
+        Math.min(session.options.threads(), level.size()),
+        _ -> {
+          // Each thread makes its own, so that no two share a cache line.
+          var expander = new Expander(new StateWriter(seen));
+          writers.add(expander.writer);
           for (int index;
               !session.crew.isStopped() && (index = nextBlock.getAndIncrement()) < level.size(); ) {
             session.allowance.requireTime();
-            session.allowance.requireHeap();
+            if (index % BLOCKS_BETWEEN_HEAP_READINGS == 0) {
+              session.allowance.requireHeap();
+            }
             expander.expand(level.get(index));
           }
         });
+    return writers.stream().flatMap(writer -> writer.takeBlocks().stream()).toList();
+  }
+
+  private void reportNowAndThen() {
+    if (session.allowance.elapsedSeconds() > reportedSeconds + REPORT_EVERY_SECONDS) {
+      reportedSeconds = session.allowance.elapsedSeconds();
+      String line =
+          String.format(
+              Locale.ROOT,
+              "%s: depth %d, %,d states",
+              session.check.name(),
+              levels.size(),
+              states());
+      session.options.progress().accept(line);
+    }
   }
 
   /** One thread's share of a level. */
