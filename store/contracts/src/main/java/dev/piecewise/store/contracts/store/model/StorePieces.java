@@ -1,0 +1,45 @@
+package dev.piecewise.store.contracts.store.model;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.List;
+import java.util.Map;
+
+/** The store's model, driver and promises, as pieces for checks. */
+public final class StorePieces {
+  private StorePieces() {}
+
+  /** See {@link StoreModel}. */
+  public static Piece model(
+      List<Ref<Store.Request>> coordinators, Map<Bytes, Cell> opening, boolean forgets) {
+    return Piece.model("store model").share(() -> new StoreModel(opening, forgets), coordinators);
+  }
+
+  /** An {@link AnyClient} beside each coordinator, with the commands at the same index. */
+  public static Piece anyClients(
+      List<Ref<Store.Request>> coordinators,
+      List<List<Command>> commands,
+      int window,
+      boolean insist) {
+    return Piece.model("any store client")
+        .bind(
+            self -> {
+              int index = coordinators.indexOf(self.as(Store.COORDINATOR));
+              return new AnyClient(commands.get(index), window, insist);
+            },
+            Store.CLIENT)
+        .start(
+            coordinators.stream()
+                .map(coordinator -> coordinator.as(Store.CLIENT))
+                .toArray(Ref<?>[]::new));
+  }
+
+  /** Holds a store to what it promises of ids. */
+  public static Piece promising(Piece store, boolean forgets) {
+    return store.watchedBy("an id has one outcome", () -> new OneOutcome(forgets));
+  }
+}
