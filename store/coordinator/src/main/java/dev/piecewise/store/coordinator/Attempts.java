@@ -1,6 +1,7 @@
 package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
 
@@ -13,16 +14,22 @@ final class Attempts {
 
   Attempt next(Context context) {
     long stamp = Math.max(sealedBelow, context.clockMillis() / 1000);
-    return new Attempt(stamp, context.incarnation(), ++lastNumber);
+    // An incarnation tells apart only the starts of one machine.
+    long origin = (address(context) << Integer.SIZE) ^ context.incarnation();
+    return new Attempt(stamp, origin, ++lastNumber);
   }
 
   Age age(Context context) {
-    long coordinator = Integer.toUnsignedLong(context.self().hashCode());
-    return new Age(context.clockMillis(), (lastNumber << Integer.SIZE) | coordinator);
+    return new Age(context.clockMillis(), (lastNumber << Integer.SIZE) | address(context));
   }
 
   /** Lets a coordinator whose clock is behind go on working. */
   void sealed(long below) {
     sealedBelow = Math.max(sealedBelow, below);
+  }
+
+  private static long address(Context context) {
+    Ref<?> self = context.self();
+    return Integer.toUnsignedLong((self.node() << Short.SIZE) + self.name().hashCode());
   }
 }

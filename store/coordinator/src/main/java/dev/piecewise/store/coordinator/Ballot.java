@@ -1,10 +1,14 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
@@ -27,6 +31,10 @@ final class Ballot implements Round {
   private final List<Vote> votes;
 
   private boolean withdrawn;
+  private int readBytes;
+
+  /** Null unless the values read are too many to keep. */
+  private Vote.Declined tooLarge;
 
   Ballot(Attempt attempt, Age age, Split split, boolean writes, Ref<Shard.Reply> self) {
     this.attempt = attempt;
@@ -65,8 +73,10 @@ final class Ballot implements Round {
     }
     int part = split.slots().indexOf(slot);
     Require.ofSender(part >= 0, "a vote is on a part of its attempt");
-    Vote earlier = votes.set(part, vote);
-    Require.ofSender(earlier == null || earlier.equals(vote), "a vote never changes");
+    if (votes.get(part) != null) {
+      return Optional.empty();
+    }
+    votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(part, yes) : vote);
     if (vote instanceof Vote.No) {
       announce(false, routes, context);
       return Optional.of(reply);
@@ -74,9 +84,25 @@ final class Ballot implements Round {
     if (votes.contains(null)) {
       return Optional.empty();
     }
-    Vote joined = split.join(votes);
-    announce(joined instanceof Vote.Yes, routes, context);
-    return Optional.of(new Shard.Voted(attempt, slot, joined));
+    announce(votes.stream().allMatch(Vote.Yes.class::isInstance), routes, context);
+    return Optional.of(
+        new Shard.Voted(attempt, slot, tooLarge == null ? split.join(votes) : tooLarge));
+  }
+
+  /**
+   * Each shard limits what its own part reads; this limits the sum, by dropping the results beyond
+   * it. An attempt that writes cannot be treated so, since its yes votes commit it.
+   */
+  private Vote withinLimit(int part, Vote.Yes yes) {
+    for (int index = 0; index < yes.results().size() && tooLarge == null; index++) {
+      if (yes.results().get(index) instanceof Result.Value(Optional<Bytes> value)) {
+        readBytes += value.orElse(Bytes.EMPTY).length();
+        if (readBytes > Judge.MAX_READ_BYTES) {
+          tooLarge = new Vote.Declined(split.indexOf(part, index), Failure.TOO_LONG);
+        }
+      }
+    }
+    return tooLarge == null ? yes : new Vote.Yes(List.of());
   }
 
   /** Once, and without waiting: a shard that misses the decision asks the other shards. */

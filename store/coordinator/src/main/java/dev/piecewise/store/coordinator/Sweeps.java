@@ -16,21 +16,29 @@ import java.util.Optional;
 final class Sweeps {
   private Sweeps() {}
 
-  /** Goes on through the shards until it has enough keys, so a small store takes one call. */
+  /** Goes on through the shards until it has enough keys, or has asked for enough pages. */
   static final class Scan implements Errand {
+    /** Pages of deleted keys come back empty, and there may be any number of them. */
+    private static final int MOST_PAGES = 32;
+
     private final int wanted;
+    private final int pageKeys;
     private final List<Bytes> keys = new ArrayList<>();
     private long cursor;
+    private int limit;
+    private int pages;
 
     Scan(Command.Scan scan, int pageKeys) {
+      this.pageKeys = pageKeys;
       wanted = Math.clamp(scan.count(), 1, pageKeys);
+      limit = wanted;
       boolean valid = Long.compareUnsigned(scan.cursor(), Cursors.END) < 0;
       cursor = valid ? scan.cursor() : Cursors.END - 1;
     }
 
     @Override
     public Question ask(ShardMap map, Context context) {
-      return new Question.Page(cursor, wanted - keys.size());
+      return new Question.Page(cursor, limit);
     }
 
     @Override
@@ -38,10 +46,12 @@ final class Sweeps {
       var page = (Shard.Keys) reply;
       keys.addAll(page.keys());
       cursor = page.next();
+      limit = Math.min(2 * limit, pageKeys);
+      pages++;
       if (cursor == Cursors.END) {
         return Optional.of(new Answer.Keys(0, List.copyOf(keys)));
       }
-      return keys.size() < wanted
+      return keys.size() < wanted && pages < MOST_PAGES
           ? Optional.empty()
           : Optional.of(new Answer.Keys(cursor, List.copyOf(keys)));
     }
