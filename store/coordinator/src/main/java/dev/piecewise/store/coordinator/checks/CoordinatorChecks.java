@@ -1,0 +1,121 @@
+package dev.piecewise.store.coordinator.checks;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The coordinator's checks: safety, refinement and progress, each exhaustive and deep. */
+public final class CoordinatorChecks implements Suite {
+  private static final Bounds TIGHT = Bounds.standard().timers(0).mishaps(0).inFlight(6);
+  private static final Bounds LOOSE =
+      Bounds.standard().crashes(3).damagedDisks(2).duplicates(6).mishaps(12).inFlight(80);
+
+  private static final String COMMITTED = "answered Committed";
+  private static final String DECLINED = "answered Declined";
+  private static final String TRY_AGAIN = "answered TryAgain";
+  private static final String IN_DOUBT = "answered InDoubt";
+
+  @Override
+  public List<Check> checks() {
+    return Stream.of(exhaustive(), deep(), lengthy()).flatMap(List::stream).toList();
+  }
+
+  private static List<Check> exhaustive() {
+    return List.of(
+        Scene.small(Workload.conflict())
+            .resolving(0)
+            .safety("safety.conflict")
+            .reachesMark(COMMITTED, DECLINED, "retried")
+            .search(Search.exhaustive(TIGHT.crashes(1))),
+        Scene.small(Workload.conflict())
+            .resolving(1)
+            .refinement("refines.conflict")
+            .reachesMark(COMMITTED, DECLINED, "retried")
+            .search(Search.exhaustive(TIGHT)),
+        Scene.small(Workload.resentId())
+            .resolving(0)
+            .refinement("refines.resend")
+            .reachesMark(COMMITTED, DECLINED)
+            .search(Search.exhaustive(TIGHT)),
+        Scene.small(Workload.oneTransfer())
+            .resolving(2)
+            .safety("safety.timeout")
+            .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT, "withdrew an attempt")
+            .search(Search.exhaustive(TIGHT.timers(2))),
+        Scene.small(Workload.auditedTransfer())
+            .resolving(0)
+            .refinement("refines.timeout")
+            .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT, "withdrew an attempt")
+            .search(Search.exhaustive(TIGHT.timers(2))),
+        Scene.small(Workload.oneTransfer())
+            .resolving(0)
+            .progress("progress.transfer")
+            .reaches("a crash", view -> view.crashes() > 0)
+            .reachesMark(COMMITTED)
+            .search(Search.exhaustive(TIGHT.crashes(1))));
+  }
+
+  private static List<Check> deep() {
+    return List.of(
+        Scene.large(Workload.busyLedger())
+            .safety("safety.ledger")
+            .clockReadings(0, 1000, 5000)
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .reaches("50 messages in flight", view -> view.inFlight() >= 50)
+            .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
+            .reachesMark("found a leader", "resent", "refused: too much work")
+            .search(Search.deep(LOOSE, 2000, 400)),
+        Scene.large(Workload.ledger())
+            .withStaleMaps()
+            .refinement("refines.ledger")
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
+            .search(Search.deep(LOOSE, 1000, 300)),
+        Scene.large(Workload.ids())
+            .forgetting()
+            .refinement("refines.ids")
+            .clockReadings(0, 1000, 2000)
+            .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
+            .search(Search.deep(LOOSE, 1000, 300)),
+        Scene.large(Workload.conditions())
+            .withStaleMaps()
+            .refinement("refines.conditions")
+            .reachesMark(COMMITTED, DECLINED, "map is stale")
+            .search(Search.deep(LOOSE, 2000, 300)),
+        Scene.large(Workload.sweeps())
+            .refinement("refines.sweeps")
+            .reachesMark("answered Keys", "answered Size")
+            .search(Search.deep(LOOSE, 1000, 300)),
+        Scene.small(Workload.auditedTransfer())
+            .retrying()
+            .refinement("refines.forgetting")
+            .reachesMark("attempt forgotten")
+            .search(Search.deep(LOOSE, 10_000, 100)),
+        Scene.large(Workload.busyLedger())
+            .withStaleMaps()
+            .progress("progress.ledger")
+            .clockReadings(0, 1000, 5000)
+            .reaches("three crashes", view -> view.crashes() >= 3)
+            .search(Search.deep(LOOSE, 200, 200)));
+  }
+
+  private static List<Check> lengthy() {
+    return List.of(
+        Scene.small(Workload.conflict())
+            .retrying()
+            .resolving(0)
+            .refinement("lengthy.retry")
+            .reachesMark(COMMITTED, DECLINED, "retried")
+            .search(Search.exhaustive(TIGHT))
+            .onRequest(),
+        Scene.small(Workload.oneTransfer())
+            .resolving(0)
+            .refinement("lengthy.mishap")
+            .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT)
+            .search(Search.exhaustive(TIGHT.timers(2).duplicates(1).mishaps(1)))
+            .onRequest());
+  }
+}

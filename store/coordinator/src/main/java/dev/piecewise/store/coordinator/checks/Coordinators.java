@@ -1,0 +1,32 @@
+package dev.piecewise.store.coordinator.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.Coordinator;
+import dev.piecewise.store.coordinator.Settings;
+import java.time.Duration;
+import java.util.List;
+
+/** Real coordinators as a piece, with waits so short that a search sees the end of each. */
+public final class Coordinators {
+  /** Withdraws at the first tick, and is in doubt at the second. */
+  public static final Settings HASTY = new Settings(Duration.ofMillis(1), 2, 0, 1, 1, 1, 1, 1, 9);
+
+  /** The same, but it retries one conflict. */
+  static final Settings RETRYING = new Settings(Duration.ofMillis(1), 2, 1, 1, 1, 1, 1, 1, 9);
+
+  /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
+  public static final Settings PATIENT = new Settings(Duration.ofMillis(1), 4, 2, 1, 1, 3, 5, 2, 9);
+
+  private Coordinators() {}
+
+  public static Piece real(List<Ref<Store.Request>> addresses, ShardMap map, Settings settings) {
+    return Piece.real("coordinator")
+        .bind(
+            _ -> new Coordinator(map, settings), Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER)
+        .start(addresses.toArray(Ref<?>[]::new));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.piecewise.store.coordinator.checks;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow.Stance;
+import dev.piecewise.store.contracts.shard.Shard;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What coordinators promise to shards, and what the shards' own checks assume of them: a name is
+ * used for one attempt only, and a decision follows from the votes that were heard.
+ */
+final class HonestDecisions implements Monitor {
+  private record PartName(Attempt attempt, int slot) {}
+
+  /** The first prepare of each attempt. */
+  private final Map<Attempt, Shard.Prepare> attempts = new HashMap<>();
+
+  private final Map<PartName, Stance> heard = new HashMap<>();
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Sent(_, Shard.Prepare prepare, _)) {
+      Shard.Prepare first = attempts.computeIfAbsent(prepare.attempt(), _ -> prepare);
+      Require.that(
+          first.client().equals(prepare.client()) && first.slots().equals(prepare.slots()),
+          "no two attempts share a name");
+    } else if (event instanceof Event.Delivered(_, Shard.Voted voted)) {
+      heard.put(new PartName(voted.attempt(), voted.slot()), Stance.of(voted.vote()));
+    } else if (event instanceof Event.Sent(_, Shard.Decide(Attempt attempt, boolean commit), _)) {
+      List<Stance> stances =
+          attempts.get(attempt).slots().stream()
+              .map(slot -> heard.get(new PartName(attempt, slot)))
+              .toList();
+      Require.that(
+          stances.contains(Stance.NO) || stances.stream().allMatch(Objects::nonNull),
+          "a decision waits for a no, or for every vote");
+      Require.that(
+          commit == stances.stream().allMatch(Stance.YES::equals),
+          "an attempt commits exactly if every vote is yes");
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.piecewise.store.coordinator.checks;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.AnyClient;
+import dev.piecewise.store.contracts.store.model.BalancedBooks;
+import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.coordinator.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Real coordinators on nodes 0 and up, each with a client, and models of the shards on nodes of
+ * their own.
+ *
+ * @param believed the map that coordinators start with; if it is stale they get {@code map} later
+ */
+record Scene(
+    Workload workload,
+    Settings settings,
+    ShardMap map,
+    ShardMap believed,
+    ShardModel.Aging aging,
+    int resolves) {
+
+  private static final int FIRST_SHARD_NODE = 10;
+  private static final Crash[] RESTARTS = {Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK};
+
+  static Scene small(Workload workload) {
+    ShardMap map = map(2, 1);
+    return new Scene(
+        workload, Coordinators.HASTY, map, map, ShardModel.Aging.NONE, Bounds.UNLIMITED);
+  }
+
+  static Scene large(Workload workload) {
+    ShardMap map = map(3, 3);
+    return new Scene(
+        workload, Coordinators.PATIENT, map, map, ShardModel.Aging.NONE, Bounds.UNLIMITED);
+  }
+
+  Scene retrying() {
+    return new Scene(workload, Coordinators.RETRYING, map, believed, aging, resolves);
+  }
+
+  /** Shards forget ids. */
+  Scene forgetting() {
+    return new Scene(workload, settings, map, believed, new ShardModel.Aging(0, 2), resolves);
+  }
+
+  /** Coordinators start with the map from before the last shard was split off. */
+  Scene withStaleMaps() {
+    var ranges = new ArrayList<>(map.ranges());
+    ShardMap.Range splitOff = ranges.removeLast();
+    ShardMap.Range rest = ranges.removeLast();
+    ranges.add(new ShardMap.Range(rest.first(), splitOff.last(), rest.owner()));
+    var current = new ShardMap(map.epoch() + 1, map.ranges());
+    return new Scene(
+        workload, settings, current, new ShardMap(map.epoch(), ranges), aging, resolves);
+  }
+
+  /** Shards ask each other for votes at most this often. */
+  Scene resolving(int most) {
+    return new Scene(workload, settings, map, believed, aging, most);
+  }
+
+  /** Coordinators and shards together keep their promises. */
+  Check safety(String name) {
+    return named(name, RESTARTS).of(coordinators(true)).within(shards()).within(clients(false));
+  }
+
+  /** Together they do nothing that one atomic store could not. */
+  Check refinement(String name) {
+    Piece cluster =
+        coordinators(false)
+            .and(shards())
+            .hide(Shard.REPLICA, Shard.CLIENT, Fellow.SHARD, Store.MAP_READER);
+    return named(name, RESTARTS)
+        .of(cluster)
+        .refines(StorePieces.model(addresses(), Workload.OPENING, forgets()))
+        .within(clients(false));
+  }
+
+  /**
+   * Clients that insist get real answers, and nothing stays locked, even by a coordinator that is
+   * gone for good.
+   */
+  Check progress(String name) {
+    return named(name, Crash.values())
+        .of(coordinators(false))
+        .within(shards())
+        .within(clients(true))
+        .finishes(
+            "every request has its outcome, and no key is held",
+            view ->
+                view.all(AnyClient.class).stream().allMatch(client -> client.unanswered() == 0)
+                    && view.all(ShardModel.class).stream()
+                        .allMatch(shard -> shard.undecided().isEmpty()));
+  }
+
+  /** Only coordinators crash: a crash changes nothing in a shard's model. */
+  private Check named(String name, Crash[] crashes) {
+    Integer[] nodes = addresses().stream().map(Ref::node).toArray(Integer[]::new);
+    Check check =
+        Check.named("coordinator." + name).faults(Faults.lossy().crashing(crashes).onNodes(nodes));
+    return resolves == Bounds.UNLIMITED
+        ? check
+        : check.onlyWhile(
+            "resolves <= " + resolves, view -> view.only(Resolves.class).count() <= resolves);
+  }
+
+  private Piece coordinators(boolean watched) {
+    Piece real = Coordinators.real(addresses(), believed, settings);
+    if (watched) {
+      real =
+          StorePieces.promising(real, forgets())
+              .watchedBy("honest decisions", HonestDecisions::new);
+    }
+    if (believed.equals(map)) {
+      return real;
+    }
+    return real.and(
+        Piece.model("map courier")
+            .bind(_ -> new MapCourier(map), MapCourier.COURIER)
+            .start(addresses().stream().map(it -> it.as(MapCourier.COURIER)).toArray(Ref<?>[]::new))
+            .hide(MapCourier.COURIER));
+  }
+
+  private Piece shards() {
+    Piece shards =
+        map.owners().stream()
+            .map(owner -> Shards.model(map, owner.shard(), Workload.OPENING, aging))
+            .reduce(Piece::and)
+            .orElseThrow();
+    return resolves == Bounds.UNLIMITED ? shards : shards.watchedBy("resolves", Resolves::new);
+  }
+
+  private Piece clients(boolean insist) {
+    Piece clients =
+        StorePieces.anyClients(addresses(), workload.commands(), workload.window(), insist);
+    return workload.keepsMoney()
+        ? clients.watchedBy(
+            "balanced books", () -> new BalancedBooks(Workload.OPENING.size(), Workload.MONEY))
+        : clients;
+  }
+
+  private boolean forgets() {
+    return aging.lastGeneration() > 0;
+  }
+
+  private List<Ref<Store.Request>> addresses() {
+    return IntStream.range(0, workload.commands().size()).mapToObj(Store.COORDINATOR::at).toList();
+  }
+
+  private static ShardMap map(int shards, int replicas) {
+    return ShardMap.even(
+        IntStream.range(0, shards)
+            .map(shard -> FIRST_SHARD_NODE + shard * replicas)
+            .mapToObj(first -> IntStream.range(first, first + replicas).boxed().toList())
+            .toList());
+  }
+}

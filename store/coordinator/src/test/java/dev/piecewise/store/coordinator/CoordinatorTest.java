@@ -1,0 +1,159 @@
+package dev.piecewise.store.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What the checker does not see: how long things take, how much is sent, and large sizes. */
+class CoordinatorTest {
+  private static final Bytes ON_FIRST = Bytes.of("b");
+  private static final Bytes ON_SECOND = Bytes.of("a");
+  private static final Command TRANSFER =
+      new Command.Run(List.of(new Op.Add(ON_FIRST, -1, 0), new Op.Add(ON_SECOND, 1)));
+  private static final Vote YES = new Vote.Yes(List.of(Result.DONE));
+
+  private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
+
+  @Test
+  void aTransferIsAnsweredAfterOneRoundAndLeavesNoTimerBehind() {
+    rig.ask(TRANSFER);
+    vote(0, YES);
+    vote(1, YES);
+    assertThat(rig.answers).singleElement().isInstanceOf(Answer.Committed.class);
+    assertThat(rig.sent).hasSize(4);
+    assertThat(rig.isAsleep()).isTrue();
+  }
+
+  @Test
+  void aSilentLeaderIsReplacedAsSoonAsAnotherClaimsToLead() {
+    rig.ask(TRANSFER);
+    vote(1, YES);
+    rig.pass(30);
+    assertThat(rig.nodesSent(Shard.Probe.class)).containsExactly(0, 1, 2);
+    rig.tell(new Shard.Leader(0, 1, 2));
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3);
+    rig.tell(new Shard.Leader(0, 2, 2));
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3, 2);
+    assertThat(rig.coordinator.leaders()).containsEntry(0, 2);
+  }
+
+  @Test
+  void aLeaderThatIsElectedAgainHearsWhatItDropped() {
+    rig.ask(TRANSFER);
+    rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
+    rig.tell(new Shard.Leader(0, 0, 0));
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3, 0);
+  }
+
+  @Test
+  void aSlowLeaderIsNotFlooded() {
+    rig.ask(TRANSFER);
+    vote(1, YES);
+    for (int tick = 0; tick < 100; tick++) {
+      int probes = rig.sent(Shard.Probe.class).size();
+      rig.pass(10);
+      if (rig.sent(Shard.Probe.class).size() > probes) {
+        rig.tell(new Shard.Leader(0, 0, 0));
+      }
+    }
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(2 + 4);
+    assertThat(rig.sent(Shard.Probe.class)).hasSize(3 * 10);
+  }
+
+  @Test
+  void nothingIsLockedElsewhereForAShardWithoutALeader() {
+    rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
+    rig.ask(TRANSFER);
+    rig.pass(1900);
+    assertThat(rig.answers).isEmpty();
+    rig.pass(100);
+    rig.ask(TRANSFER);
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
+    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
+    rig.tell(new Shard.Leader(0, 1, 1));
+    rig.ask(TRANSFER);
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(1, 3);
+  }
+
+  @Test
+  void onlyAnAttemptThatMayStillCommitIsInDoubt() {
+    rig.ask(TRANSFER);
+    rig.ask(TRANSFER);
+    rig.ask(TRANSFER);
+    vote(0, new Vote.Declined(0, Failure.CONDITION));
+    rig.pass(4000);
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    vote(2, Vote.Refused.CONFLICT);
+    rig.pass(1000);
+    assertThat(rig.answers)
+        .containsExactly(new Answer.TryAgain(), new Answer.TryAgain(), new Answer.InDoubt());
+  }
+
+  @Test
+  void aRetryKeepsItsAgeAndRisesAboveTheSeal() {
+    rig.ask(TRANSFER);
+    rig.pass(20);
+    rig.tell(new Shard.Sealed(77));
+    vote(0, Vote.Refused.CONFLICT);
+    List<Shard.Prepare> prepares = rig.sent(Shard.Prepare.class);
+    assertThat(prepares.getLast().age()).isEqualTo(prepares.getFirst().age());
+    assertThat(prepares.getLast().attempt().stamp()).isEqualTo(77);
+  }
+
+  @Test
+  void workBeyondTheLimitIsRefused() {
+    for (int count = 0; count <= Rig.SETTINGS.maxOpen(); count++) {
+      rig.ask(TRANSFER);
+    }
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  @Test
+  void aReadThatIsTooLargeOnlyInSumIsDeclined() {
+    var ops = new ArrayList<Op>(Collections.nCopies(5, new Op.Get(ON_FIRST)));
+    ops.addAll(Collections.nCopies(5, new Op.Get(ON_SECOND)));
+    Result large = new Result.Value(Optional.of(Bytes.wrap(new byte[Meaning.MAX_VALUE_BYTES])));
+    rig.ask(new Command.Run(ops));
+    vote(0, new Vote.Yes(Collections.nCopies(5, large)));
+    vote(1, new Vote.Yes(Collections.nCopies(5, large)));
+    assertThat(rig.answers).containsExactly(new Answer.Declined(8, Failure.TOO_LONG));
+  }
+
+  @Test
+  void aScanAmongDeletedKeysAsksForLargerPagesAndSoonGivesACursor() {
+    rig.ask(new Command.Scan(0, 10));
+    for (int page = 0; page < 32; page++) {
+      Shard.Scan scan = rig.sent(Shard.Scan.class).get(page);
+      rig.tell(new Shard.Keys(scan.attempt(), List.of(), scan.cursor() + 1));
+    }
+    assertThat(rig.sent(Shard.Scan.class).getLast().limit()).isEqualTo(Rig.SETTINGS.pageKeys());
+    assertThat(rig.answers).containsExactly(new Answer.Keys(32, List.of()));
+  }
+
+  @Test
+  void fingerprintsTellWhereAKeyEndsAndItsValueBegins() {
+    assertThat(Fingerprint.of(List.of(new Op.Set(Bytes.of("ab"), Bytes.of("c")))))
+        .isNotEqualTo(Fingerprint.of(List.of(new Op.Set(Bytes.of("b"), Bytes.of("ca")))))
+        .isNotEqualTo(Fingerprint.of(List.of(new Op.Append(Bytes.of("ab"), Bytes.of("c")))));
+  }
+
+  /** Answers the prepare that was sent at this index. */
+  private void vote(int index, Vote vote) {
+    Shard.Prepare prepare = rig.sent(Shard.Prepare.class).get(index);
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote));
+  }
+}

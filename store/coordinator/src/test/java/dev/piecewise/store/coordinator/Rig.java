@@ -1,0 +1,134 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One coordinator with production settings, whose time passes only when a test says so. */
+final class Rig implements Context {
+  record Sent(Ref<?> to, Object message) {}
+
+  static final Settings SETTINGS = Settings.production();
+
+  final Coordinator coordinator;
+  final List<Answer> answers = new ArrayList<>();
+  final List<Sent> sent = new ArrayList<>();
+  private Object timer;
+  private long nowMillis;
+
+  Rig(ShardMap map) {
+    coordinator = new Coordinator(map, SETTINGS);
+  }
+
+  void ask(Command command) {
+    tell(new Store.Request(self(Store.CLIENT), 0, command));
+  }
+
+  void tell(Object message) {
+    coordinator.receive(message, this);
+  }
+
+  void pass(int millis) {
+    for (long left = millis / SETTINGS.tick().toMillis(); left > 0; left--) {
+      nowMillis += SETTINGS.tick().toMillis();
+      Object due = timer;
+      timer = null;
+      if (due != null) {
+        coordinator.remind(due, this);
+      }
+    }
+  }
+
+  boolean isAsleep() {
+    return timer == null;
+  }
+
+  <T extends Shard.Request> List<T> sent(Class<T> type) {
+    return sent.stream().map(Sent::message).filter(type::isInstance).map(type::cast).toList();
+  }
+
+  List<Integer> nodesSent(Class<? extends Shard.Request> type) {
+    return sent.stream().filter(it -> type.isInstance(it.message)).map(it -> it.to.node()).toList();
+  }
+
+  @Override
+  public Ref<?> self() {
+    return Store.COORDINATOR.at(9);
+  }
+
+  @Override
+  public <M> void send(Ref<M> to, M message) {
+    if (message instanceof Store.Reply reply) {
+      answers.add(reply.answer());
+    } else {
+      sent.add(new Sent(to, message));
+    }
+  }
+
+  @Override
+  public void setTimer(Object reminder, Duration earliest, Duration latest) {
+    timer = reminder;
+  }
+
+  @Override
+  public void cancel(Object reminder) {
+    timer = null;
+  }
+
+  @Override
+  public long incarnation() {
+    return 1;
+  }
+
+  @Override
+  public long clockMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public void mark(String name) {}
+
+  @Override
+  public <M> Ref<M> create(Interface<M> face) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <M> Ref<M> create(Interface<M> face, String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void stop() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onSuspicion(int node, Object reminder) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void soon(Object reminder) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Disk disk() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int choose(int bound) {
+    throw new UnsupportedOperationException();
+  }
+}
