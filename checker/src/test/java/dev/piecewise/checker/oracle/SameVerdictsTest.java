@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SameVerdictsTest {
   private static final String HOLDS = "holds";
+  private static final String MANY_STATES = "many states";
   private static final String MISSED = ", missed by sampling";
   private static final Set<Violation.Kind> POSSIBLE =
       EnumSet.range(Violation.Kind.ASSERTION, Violation.Kind.PROGRESS);
@@ -78,29 +79,34 @@ class SameVerdictsTest {
   @Test
   void onWhichStatesAreReached() {
     Trials trials =
-        Trials.run(
-            "states",
-            1_500,
-            seed -> {
-              Scenario scenario = Scenario.harmless(seed);
-              Set<Snapshot> expected = Enumerator.judge(scenario).reached();
-              Check exhaustive = Translation.exhaustive(scenario);
-              assertThat(reached(scenario, exhaustive, options(seed).reductions(false)))
-                  .as("unreduced states of %s", scenario)
-                  .isEqualTo(expected);
-              assertThat(reached(scenario, exhaustive, options(seed)))
-                  .as("states of %s", scenario)
-                  .isEqualTo(expected);
-              // A random run learns that a step exceeds a bound only by taking it.
-              if (!scenario.weather().refusesSteps()) {
-                assertThat(reached(scenario, Translation.deep(scenario), options(seed)))
-                    .as("sampled states of %s", scenario)
-                    .isSubsetOf(expected);
-              }
-              return expected.size() > 5 ? "many" : "few";
-            });
+        Trials.run("states", 1_500, seed -> compareStates(seed, Scenario.harmless(seed)));
 
-    assertThat(trials.count("many")).isGreaterThan(400);
+    assertThat(trials.count(MANY_STATES)).isGreaterThan(400);
+  }
+
+  @Test
+  void onWhatDisksKeep() {
+    Trials trials = Trials.run("disks", 600, seed -> compareStates(seed, Scenario.storing(seed)));
+
+    assertThat(trials.count(MANY_STATES)).isGreaterThan(150);
+  }
+
+  private String compareStates(long seed, Scenario scenario) {
+    Set<Snapshot> expected = Enumerator.judge(scenario).reached();
+    Check exhaustive = Translation.exhaustive(scenario);
+    assertThat(reached(scenario, exhaustive, options(seed).reductions(false)))
+        .as("unreduced states of %s", scenario)
+        .isEqualTo(expected);
+    assertThat(reached(scenario, exhaustive, options(seed)))
+        .as("states of %s", scenario)
+        .isEqualTo(expected);
+    // A random run learns that a step exceeds a bound only by taking it.
+    if (!scenario.weather().refusesSteps()) {
+      assertThat(reached(scenario, Translation.deep(scenario), options(seed)))
+          .as("sampled states of %s", scenario)
+          .isSubsetOf(expected);
+    }
+    return expected.size() > 5 ? MANY_STATES : "few states";
   }
 
   /** Asks for as much as can be finished at boot, so that a failure takes some steps. */

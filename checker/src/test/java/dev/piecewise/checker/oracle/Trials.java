@@ -11,7 +11,7 @@ import java.util.function.LongFunction;
 
 /** Runs one trial for each seed, and counts the words with which they say how they ended. */
 final class Trials {
-  static final String TOO_BIG = "too big";
+
   private static final int THREADS = 4;
 
   private record Failure(long seed, Throwable cause) {}
@@ -50,7 +50,7 @@ final class Trials {
     try {
       ended(trial.apply(seed));
     } catch (TooBig _) {
-      ended(TOO_BIG);
+      ended("too big");
     } catch (RuntimeException | Error e) {
       failed(new Failure(seed, e));
     }

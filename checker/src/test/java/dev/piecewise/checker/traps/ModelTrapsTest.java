@@ -26,6 +26,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Require;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Traps 2, 3, 4 and 9: a model that means one thing when it is refined and another when used. */
@@ -93,6 +94,25 @@ class ModelTrapsTest extends Trap {
         assertHolds(check);
       }
     }
+  }
+
+  @Test
+  void twoCreatedMachinesCannotPassForOne() {
+    Reaction createsTwo =
+        (_, context) -> List.of("go", "go").forEach(word -> context.send(context.create(C), word));
+    Reaction createsOne = (toy, context) -> says(context.create(C), "go", "go").to(toy, context);
+    Map<String, Reaction> relays = Map.of("go", says(B.at(0), "word"));
+    Function<Reaction, Piece> creating =
+        start ->
+            Piece.model("creator")
+                .bind(_ -> new Toy(Map.of(START, start)), A)
+                .bind(_ -> new Toy(relays), C)
+                .start(A.at(0))
+                .hide(C);
+    Check check = check(creating.apply(createsTwo)).within(model("listener", B.at(0), Map.of()));
+
+    assertHolds(check.refines(creating.apply(createsTwo)));
+    assertBreaks(check.refines(creating.apply(createsOne)), REFINEMENT);
   }
 
   @Test

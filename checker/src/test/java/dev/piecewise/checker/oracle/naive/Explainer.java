@@ -31,6 +31,7 @@ final class Explainer {
   private final Part model;
   private final Weather weather;
   private final Cast cast;
+  private final Map<List<?>, Set<Explanation>> answers = new HashMap<>();
   private int work;
 
   Explainer(Part real, Part model, Weather weather) {
@@ -50,7 +51,9 @@ final class Explainer {
         step.happenings().stream()
             .filter(each -> each.involves(real) && !each.isHiddenBy(real))
             .toList();
-    return shown.isEmpty() ? before : explain(before, shown);
+    return shown.isEmpty()
+        ? before
+        : answers.computeIfAbsent(List.of(before, shown), _ -> explain(before, shown));
   }
 
   private Set<Explanation> explain(Set<Explanation> before, List<Happening> shown) {

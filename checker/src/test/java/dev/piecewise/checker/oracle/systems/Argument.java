@@ -51,12 +51,14 @@ public record Argument(Scenario whole, List<Scenario> obligations, Flaw flaw, bo
       models =
           parts.stream()
               .map(abstractions::modelOf)
-              .map(model -> dice.percent(30) ? abstractions.mutated(model) : model)
+              .map(
+                  model ->
+                      dice.percent(40) ? abstractions.mutated(abstractions.mutated(model)) : model)
               .toList();
     }
 
     Argument argument() {
-      Watch watch = generator.watch(parts, false);
+      Watch watch = generator.watchBetween(parts, models);
       boolean circular = dice.percent(60);
       var obligations = new ArrayList<Scenario>();
       for (int index = 0; index < parts.size(); index++) {

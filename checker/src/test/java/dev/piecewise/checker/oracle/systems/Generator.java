@@ -30,6 +30,7 @@ public final class Generator {
   public enum Feature {
     ASSERTIONS,
     ENDLESS_TALK,
+    MUCH_STORAGE,
     SHARED_MODELS
   }
 
@@ -79,11 +80,7 @@ public final class Generator {
   /** Draws a monitor over things that the parts' tables mention. */
   public Watch watch(List<Part> parts, boolean mayBeInsider) {
     var sights = new ArrayList<>(List.of(Watch.crashed(0), Watch.crashed(1)));
-    parts.stream()
-        .flatMap(part -> part.roles().stream())
-        .flatMap(role -> role.rules().stream())
-        .flatMap(rule -> rule.effects().stream())
-        .forEach(effect -> sights.addAll(sightsOf(effect)));
+    sights.addAll(sightsIn(parts));
     return new Watch(
         dice.percent(50) ? Watch.WHOLE : dice.below(parts.size()),
         mayBeInsider && dice.percent(40),
@@ -91,11 +88,31 @@ public final class Generator {
         dice.pick(sights));
   }
 
+  /** Draws a monitor that the models tend to satisfy only because they leave something out. */
+  public Watch watchBetween(List<Part> parts, List<Part> models) {
+    var sights = new ArrayList<>(sightsIn(parts));
+    sights.removeAll(sightsIn(models));
+    return sights.isEmpty()
+        ? watch(parts, false)
+        : new Watch(Watch.WHOLE, false, List.of(dice.pick(sights)), "");
+  }
+
+  private static List<String> sightsIn(List<Part> parts) {
+    return parts.stream()
+        .flatMap(part -> part.roles().stream())
+        .flatMap(role -> role.rules().stream())
+        .flatMap(rule -> rule.effects().stream())
+        .flatMap(effect -> sightsOf(effect).stream())
+        .toList();
+  }
+
   private static List<String> sightsOf(Effect effect) {
     return switch (effect) {
       case Send(Optional<Ref<Note>> to, Trigger kind, _) when to.isPresent() ->
           List.of(Watch.sent(to.get(), kind), Watch.delivered(to.get(), kind));
       case Create create -> List.of(Watch.created(create.face().at(0)));
+      case Effect.Later later ->
+          later.effects().stream().flatMap(each -> sightsOf(each).stream()).toList();
       default -> List.of();
     };
   }
@@ -146,7 +163,9 @@ public final class Generator {
       this.role = role;
       this.endless = endless;
       this.secret = !part.shows(role.main());
-      this.stores = role.kind() != Kind.SHARED && (role.prepared() || dice.percent(40));
+      this.stores =
+          role.kind() != Kind.SHARED
+              && (role.prepared() || features.contains(Feature.MUCH_STORAGE) || dice.percent(40));
       for (Part other : parts) {
         for (Role theirs : other.roles()) {
           for (Interface<Note> face : theirs.faces()) {
@@ -211,7 +230,7 @@ public final class Generator {
     }
 
     private List<Effect> anything() {
-      if (stores && dice.percent(35)) {
+      if (stores && dice.percent(features.contains(Feature.MUCH_STORAGE) ? 70 : 35)) {
         List<Effect> write =
             dice.percent(50) ? List.of(Simple.SAVE_PHASE) : List.of(Simple.FLIP, Simple.SAVE_FLAG);
         return dice.percent(50) ? write : Lists.plus(write, Simple.SYNC);

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.oracle.systems;
 
 import dev.piecewise.checker.oracle.systems.Generator.Feature;
+import dev.piecewise.machine.Crash;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,9 +57,21 @@ public record Scenario(
             dice.pick(1, 2, 3, Weather.UNLIMITED), dice.pick(1, 2, 3, Weather.UNLIMITED)));
   }
 
+  /** A system that cannot fail, and mostly writes, syncs and crashes. */
+  public static Scenario storing(long seed) {
+    var dice = new Dice(seed);
+    var generator = new Generator(dice, Feature.MUCH_STORAGE);
+    Weather weather = generator.weather();
+    return of(
+        generator.parts(weather.network()),
+        weather.crashing(
+            dice.some(List.of(Crash.INTACT_DISK, Crash.OLDER_DISK)), weather.crashingNodes()));
+  }
+
   public static Scenario safety(long seed) {
     var dice = new Dice(seed);
-    var generator = new Generator(dice, Feature.values());
+    var generator =
+        new Generator(dice, Feature.ASSERTIONS, Feature.ENDLESS_TALK, Feature.SHARED_MODELS);
     Weather weather = generator.weather();
     List<Part> parts = generator.parts(weather.network());
     Scenario system = of(parts, weather);
