@@ -3,6 +3,7 @@ package dev.piecewise.store.server.connection;
 import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Answers;
@@ -14,7 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Pipelined data commands, run as one transaction: that keeps their order and costs one round trip.
@@ -25,22 +28,37 @@ final class Batch implements Job {
   /** The commands that are still to run. The first part is the one under way. */
   private final ArrayDeque<List<Call.Data>> parts = new ArrayDeque<>();
 
+  private final int slots;
+
   /** Takes {@code first}, and as many data commands from the head of {@code waiting} as fit. */
-  Batch(Call.Data first, Deque<Call> waiting, ConnectionSettings settings) {
-    var calls = new ArrayList<Call.Data>();
-    calls.add(first);
+  Batch(Call.Data first, Deque<Call> waiting, int maxSlots, ConnectionSettings settings) {
+    var calls = new ArrayList<>(List.of(first));
     int ops = first.ops().size();
     long bytes = Limits.bytesOf(first.ops());
+    var spanned = new HashSet<>(Set.of(slotOf(first)));
     while (waiting.peekFirst() instanceof Call.Data next) {
       ops += next.ops().size();
       bytes += Limits.bytesOf(next.ops());
-      if (ops > settings.batchOps() || bytes > settings.batchBytes()) {
+      int slot = slotOf(next);
+      boolean tooBroad = spanned.size() == maxSlots && !spanned.contains(slot);
+      if (tooBroad || ops > settings.batchOps() || bytes > settings.batchBytes()) {
         break;
       }
+      spanned.add(slot);
       calls.add(next);
       waiting.removeFirst();
     }
     parts.add(List.copyOf(calls));
+    slots = spanned.size();
+  }
+
+  /** Each command counts for the slot of its first key: any others are the client's own choice. */
+  int slots() {
+    return slots;
+  }
+
+  private static int slotOf(Call.Data call) {
+    return Slots.of(call.ops().getFirst().key());
   }
 
   @Override

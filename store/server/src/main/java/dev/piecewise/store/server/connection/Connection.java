@@ -30,6 +30,7 @@ public final class Connection implements Machine<Object> {
   private final Ref<Store.Request> coordinator;
   private final ConnectionSettings settings;
   private final Outbox outbox;
+  private final Breadth breadth;
 
   /** The calls that have not begun. The socket bounds how many there are. */
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
@@ -50,6 +51,7 @@ public final class Connection implements Machine<Object> {
     this.coordinator = coordinator;
     this.settings = settings;
     this.outbox = new Outbox(socket, settings.replyBytes());
+    this.breadth = new Breadth(settings);
   }
 
   @Override
@@ -62,9 +64,13 @@ public final class Connection implements Machine<Object> {
       case Store.Reply(_, Answer answer) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
+        breadth.answered(context);
         settle(answer);
         if (job != null) {
-          context.mark(answer instanceof Answer.Declined ? "went on after a decline" : "went on");
+          context.mark(
+              answer instanceof Answer.Declined
+                  ? "went on after a decline"
+                  : "went on with a part of a batch");
         }
       }
       default -> throw new UnexpectedInput("a connection takes calls, room and answers");
@@ -81,6 +87,11 @@ public final class Connection implements Machine<Object> {
     outbox.flush(context);
   }
 
+  @Override
+  public void remind(Object slow, Context context) {
+    breadth.batchIsSlow(context);
+  }
+
   private boolean mayBeginNext() {
     boolean alongside = waiting.peekFirst() instanceof Call.Concurrent;
     return !waiting.isEmpty() && concurrent.size() < (alongside ? settings.concurrentCalls() : 1);
@@ -89,7 +100,7 @@ public final class Connection implements Machine<Object> {
   private void begin(Call call, Context context) {
     switch (call) {
       case Call.Concurrent(Command command) -> ask(concurrent.begin(), command, context);
-      case Call.Data data -> job = new Batch(data, waiting, settings);
+      case Call.Data data -> job = breadth.begin(data, waiting, context);
       case Call.SetAllIfAbsent all -> job = new SingleJobs.SetAllIfAbsent(all);
       case Call.Keyspace keyspace -> job = new SingleJobs.Keyspace(keyspace);
       case Call.Watch(List<Bytes> keys) ->

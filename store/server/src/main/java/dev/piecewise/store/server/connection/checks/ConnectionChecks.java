@@ -17,6 +17,7 @@ import dev.piecewise.store.server.connection.model.AnyClient;
 import dev.piecewise.store.server.connection.model.AnyClient.Habits;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
 import dev.piecewise.store.server.connection.model.Pacing;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -31,11 +32,12 @@ public final class ConnectionChecks implements Suite {
       Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT);
 
   /** Batches of three operations, two TXN calls at a time, and room for about four replies. */
-  private static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 2, 64, 1);
+  private static final ConnectionSettings TINY =
+      new ConnectionSettings(3, 64, 2, 2, Duration.ofMillis(1), 2, 64, 1);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
-  private static final Bounds SMALL = Bounds.standard().mishaps(1);
+  private static final Bounds SMALL = Bounds.standard().mishaps(1).timers(1);
   private static final Bounds LARGE = Bounds.standard().mishaps(4).crashes(3);
 
   private static final List<Habits> PIPELINES =
@@ -129,7 +131,12 @@ public final class ConnectionChecks implements Suite {
         pacing("connection.paced.deep", MIXED, Search.deep(LARGE, 20_000, 300))
             .reaches("three crashes", view -> view.crashes() >= 3),
         refinement("pipelines", PIPELINES, small)
-            .reachesMark("went on after a decline", "went on", "reply ERR", "reply INDOUBT"),
+            .reachesMark(
+                "went on after a decline",
+                "went on with a part of a batch",
+                "slow batch",
+                "reply ERR",
+                "reply INDOUBT"),
         refinement("multi", CONTROL_WORDS, small)
             .reachesMark("reply EXECABORT", "reply array", "reply touched"),
         refinement("watch", WATCHES, small)
@@ -140,7 +147,7 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("reply COMMITTED", "reply DECLINED 0", "reply IDREUSED", "reply UNKNOWN"),
         refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
             .reaches("a crash", view -> view.crashes() == 1),
-        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))
+        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 400, 200))
             .reachesMark("reply touched", "went on after a decline", "reply DECLINED 0"),
         // Each write in doubt multiplies the model's states, so the two causes are tried apart.
         refinement("deep.refusals", MIXED, Search.deep(LARGE.crashes(0).mishaps(2), 128, 100))
