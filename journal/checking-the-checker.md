@@ -24,7 +24,8 @@ Each system is judged exhaustively, without reductions, on three threads and by 
 | The same set of machine states is reached | 2,100 | 563 | 1,537 | | |
 
 Of 1,500 plans, 462 had a planted flaw, and all of those and no others were refused. Of the rest, 120 had a whole too big to
-enumerate, 393 passed (225 of them circular) and 525 did not. The whole was safe in all 393, and unsafe in 465 of the 525.
+enumerate, 89 were inconclusive in the megabyte that a check gets, 392 passed (224 of them circular) and 437 failed. The whole
+was safe in all 392, and unsafe in 380 of the 437.
 
 Sampling is weakest on progress. The likely reason is that it asks only at the end of a run, when a later crash or `may` step can
 have freed a state that was stuck.

@@ -2,11 +2,13 @@ package dev.piecewise.checker.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.oracle.naive.Enumerator;
 import dev.piecewise.checker.oracle.systems.Argument;
 import dev.piecewise.checker.oracle.systems.Argument.Flaw;
@@ -51,8 +53,14 @@ class SoundPlansTest {
     boolean wholeFails = Enumerator.judge(argument.whole()).fails();
     Options options =
         Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
-    if (!plan.checks().stream().allMatch(check -> check.run(options).verdict().passed())) {
-      return wholeFails ? CAUGHT : "failed, though the whole holds";
+    for (Check check : plan.checks()) {
+      Verdict verdict = check.run(options).verdict();
+      if (verdict == Verdict.INCONCLUSIVE) {
+        return "inconclusive";
+      }
+      if (verdict == Verdict.VIOLATED) {
+        return wholeFails ? CAUGHT : "failed, though the whole holds";
+      }
     }
     assertThat(wholeFails).as("the whole fails in %s", argument).isFalse();
     return argument.circular() ? PASSED_IN_A_CIRCLE : PASSED;
