@@ -125,22 +125,23 @@ public final class StateSet {
           var state = new State();
           var hashes = new long[BLOCK_BYTES];
           var offsets = new int[BLOCK_BYTES];
+          var scratch = new long[BLOCK_BYTES];
           for (int index; (index = nextBlock.getAndIncrement()) < blocks.size(); ) {
-            reinsert(blocks.get(index), larger, state, hashes, offsets);
+            reinsert(blocks.get(index), larger, state, hashes, offsets, scratch);
           }
         });
     table = larger;
   }
 
   private static void reinsert(
-      Block block, long[] into, State state, long[] hashes, int[] offsets) {
+      Block block, long[] into, State state, long[] hashes, int[] offsets, long[] scratch) {
     int count = 0;
     for (int at = 0; at < block.used; count++) {
       offsets[count] = at;
       at = state.decode(block.bytes, at);
       hashes[count] = hash(block.bytes, offsets[count], at);
     }
-    prefetch(into, hashes, count, new long[count]);
+    prefetch(into, hashes, count, scratch);
     for (int each = 0; each < count; each++) {
       long entry = entry(hashes[each], block, offsets[each]);
       int index = indexOf(hashes[each], into);
