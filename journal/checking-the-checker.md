@@ -27,8 +27,8 @@ Of 1,500 plans, 462 had a planted flaw, and all of those and no others were refu
 enumerate, 89 were inconclusive in the megabyte that a check gets, 392 passed (224 of them circular) and 437 failed. The whole
 was safe in all 392, and unsafe in 380 of the 437.
 
-Sampling is weakest on progress. The likely reason is that it asks only at the end of a run, when a later crash or `may` step can
-have freed a state that was stuck.
+Sampling was weakest on progress, because it asked only at the end of a run, when a later crash or `may` step can have freed a
+state that was stuck. Faults now stop at a random step in a third of the runs, and it misses 17 of the 384 instead of 72.
 
 ## What was wrong
 

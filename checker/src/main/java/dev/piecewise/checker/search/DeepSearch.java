@@ -131,6 +131,14 @@ final class DeepSearch {
     };
   }
 
+  /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
+  private int lengthOfRun(SplittableRandom random) {
+    boolean early = goal == null && !session.check.finishes().isEmpty() && random.nextInt(3) == 0;
+    return early
+        ? (int) Math.pow(search.stepsEach(), Math.sqrt(random.nextDouble()))
+        : search.stepsEach();
+  }
+
   private void run(
       World world,
       RareStates.Way way,
@@ -138,7 +146,7 @@ final class DeepSearch {
       RareStates rare,
       SplittableRandom random) {
     var run = new RandomRun(world, scheduler, search.bounds(), random);
-    int end = way.origin() + search.stepsEach();
+    int end = way.origin() + lengthOfRun(random);
     do {
       session.coverage.visit(world);
       if (run.taken() != null) {
