@@ -12,11 +12,16 @@ final class Attempts {
   /** The highest stamp below which some shard refuses attempts. */
   private long sealedBelow;
 
+  /** The name for the next attempt. It stays free until it is {@link #used}. */
   Attempt next(Context context) {
     long stamp = Math.max(sealedBelow, context.clockMillis() / 1000);
     // An incarnation tells apart only the starts of one machine.
     long origin = (address(context) << Integer.SIZE) ^ context.incarnation();
-    return new Attempt(stamp, origin, ++lastNumber);
+    return new Attempt(stamp, origin, lastNumber + 1);
+  }
+
+  void used(Attempt attempt) {
+    lastNumber = attempt.number();
   }
 
   Age age(Context context) {

@@ -65,6 +65,7 @@ final class Jobs {
         return;
       }
     }
+    attempts.used(attempt);
     job.round = round;
     job.roundTicks = 0;
     running.put(attempt.number(), job);

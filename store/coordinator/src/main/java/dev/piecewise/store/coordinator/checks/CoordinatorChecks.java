@@ -50,12 +50,27 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.timeout")
             .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT, "withdrew an attempt")
             .search(Search.exhaustive(TIGHT.timers(2))),
+        Scene.small(Workload.oneIncrement())
+            .retrying()
+            .withStaleMaps()
+            .refinement("refines.new-map")
+            .reachesMark(COMMITTED, "retried")
+            .search(Search.exhaustive(TIGHT.timers(2).duplicates(1))),
+        Scene.small(Workload.oneIncrement())
+            .retrying()
+            .refinement("refines.forgetting")
+            .reachesMark(COMMITTED, "attempt forgotten")
+            .search(Search.exhaustive(TIGHT.mishaps(2).timers(2))),
+        Scene.small(Workload.oneIncrement())
+            .progress("progress.bad-advice")
+            .reachesMark(COMMITTED, "found a leader")
+            .search(Search.exhaustive(TIGHT.mishaps(2).timers(1))),
         Scene.small(Workload.oneTransfer())
             .resolving(0)
             .progress("progress.transfer")
             .reaches("a crash", view -> view.crashes() > 0)
             .reachesMark(COMMITTED)
-            .search(Search.exhaustive(TIGHT.crashes(1))));
+            .search(Search.exhaustive(TIGHT.crashes(1).timers(1))));
   }
 
   private static List<Check> deep() {
@@ -91,15 +106,15 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 1000, 300)),
         Scene.small(Workload.auditedTransfer())
             .retrying()
-            .refinement("refines.forgetting")
-            .reachesMark("attempt forgotten")
+            .refinement("refines.doubt")
+            .reachesMark("attempt forgotten", IN_DOUBT)
             .search(Search.deep(LOOSE, 10_000, 100)),
         Scene.large(Workload.busyLedger())
             .withStaleMaps()
             .progress("progress.ledger")
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)
-            .search(Search.deep(LOOSE, 200, 200)));
+            .search(Search.deep(LOOSE, 600, 200)));
   }
 
   private static List<Check> lengthy() {

@@ -126,14 +126,7 @@ record Scene(
           StorePieces.promising(real, forgets())
               .watchedBy("honest decisions", HonestDecisions::new);
     }
-    if (believed.equals(map)) {
-      return real;
-    }
-    return real.and(
-        Piece.model("map courier")
-            .bind(_ -> new MapCourier(map), MapCourier.COURIER)
-            .start(addresses().stream().map(it -> it.as(MapCourier.COURIER)).toArray(Ref<?>[]::new))
-            .hide(MapCourier.COURIER));
+    return believed.equals(map) ? real : real.and(Coordinators.mapCourier(addresses(), map));
   }
 
   private Piece shards() {

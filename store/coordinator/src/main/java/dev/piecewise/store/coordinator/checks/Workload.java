@@ -49,6 +49,11 @@ record Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
     return new Workload(1, true, List.of(List.of(pay(B, A, 1), AUDIT)));
   }
 
+  /** Its own result shows whether it was applied twice. */
+  static Workload oneIncrement() {
+    return new Workload(1, false, List.of(List.of(run(new Op.Increment(B, 1)))));
+  }
+
   static Workload oneTransfer() {
     return new Workload(1, true, List.of(List.of(pay(B, A, 1))));
   }

@@ -8,6 +8,7 @@ import dev.piecewise.machine.Spontaneous;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +29,8 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
 
   /**
    * @param window how many commands may be unanswered at once
-   * @param insists whether it sends a command again after {@code TryAgain} or {@code InDoubt}
+   * @param insists whether it sends a command again, a while after {@code TryAgain} or {@code
+   *     InDoubt}
    */
   public AnyClient(List<Command> commands, int window, boolean insists) {
     this.commands = List.copyOf(commands);
@@ -52,10 +54,13 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
       int tag = index;
       if (stages.get(tag) == Stage.UNSENT && unanswered() < window) {
         actions.may("send #" + tag, context -> send(tag, context));
-      } else if (stages.get(tag) == Stage.TO_RESEND) {
-        actions.will("resend #" + tag, context -> send(tag, context));
       }
     }
+  }
+
+  @Override
+  public void remind(Object tag, Context context) {
+    send((Integer) tag, context);
   }
 
   private void send(int tag, Context context) {
@@ -71,6 +76,9 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
     boolean unsure =
         reply.answer() instanceof Answer.TryAgain || reply.answer() instanceof Answer.InDoubt;
     stages.set(tag, unsure && insists ? Stage.TO_RESEND : Stage.ANSWERED);
+    if (stages.get(tag) == Stage.TO_RESEND) {
+      context.setTimer(tag, Duration.ofMillis(100));
+    }
     context.mark("answered " + reply.answer().getClass().getSimpleName());
   }
 }
