@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -97,7 +98,15 @@ final class Election {
     }
   }
 
-  void stand(Context context) {
+  /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
+  void onHandover(Context context) {
+    if (mayStand()) {
+      stand(context);
+    }
+  }
+
+  private void stand(Context context) {
+    Require.that(mayStand(), "a candidate has a timer, so that a failed attempt ends");
     self.enter(self.term() + 1, context);
     enter(Phase.STANDING);
     backOff(context);

@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import java.util.List;
 import java.util.Optional;
 
@@ -93,6 +94,9 @@ final class Peer {
     silentBeats = 0;
     switch (reply) {
       case Raft.Appended appended -> {
+        Require.that(
+            appended.matched() <= log.lastIndex() && appended.round() <= news.round(),
+            "a follower acknowledges only what this leader has sent");
         pipeline.onAppended(appended.matched());
         roundAnswered = Math.max(roundAnswered, appended.round());
       }

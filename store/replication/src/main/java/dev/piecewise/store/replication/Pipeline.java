@@ -19,12 +19,19 @@ final class Pipeline {
   /** The follower durably holds the log up to here. It falls only if the follower restarts. */
   private long matched;
 
+  /**
+   * Starts again at one after a rejection, and grows as messages get through. One lost message
+   * wastes all those behind it, so a full window on a bad link would be resent again and again.
+   */
+  private int window;
+
   private long next;
   private boolean probing;
 
   Pipeline(ReplicationSettings.Batching batching, StoredLog log) {
     this.batching = batching;
     this.log = log;
+    window = batching.window();
     next = log.lastIndex() + 1;
   }
 
@@ -52,7 +59,7 @@ final class Pipeline {
   }
 
   boolean hasBatch() {
-    return !probing && next <= log.lastIndex() && inFlight.size() < batching.window();
+    return !probing && next <= log.lastIndex() && inFlight.size() < window;
   }
 
   List<Entry> takeBatch(Disk disk) {
@@ -70,7 +77,9 @@ final class Pipeline {
 
   void onAppended(long index) {
     matched = Math.max(matched, index);
-    inFlight.removeIf(end -> end <= matched);
+    if (inFlight.removeIf(end -> end <= matched)) {
+      window = Math.min(window + 1, batching.window());
+    }
     next = Math.max(next, matched + 1);
     if (next == matched + 1 && !needsSnapshot()) {
       probing = false;
@@ -94,5 +103,6 @@ final class Pipeline {
   void startProbing() {
     probing = true;
     inFlight.clear();
+    window = 1;
   }
 }

@@ -166,7 +166,7 @@ public final class Replica implements Machine<Object> {
       case Raft.Handover(long term) -> {
         if (term == self.term()) {
           dropRole(context);
-          election.stand(context);
+          election.onHandover(context);
         }
       }
       case Raft.AcceptRisk() -> self.becomeTrusted(context);

@@ -43,6 +43,9 @@ final class DeepChecks {
   private static final Group FIVE =
       new Group(List.of(0, 1, 2, 3, 4), List.of(), Replicas.TINY, new Demand(4, 2, 2));
 
+  private static final Group ALONE =
+      new Group(List.of(0), List.of(), Replicas.TINY, new Demand(4, 2, 2));
+
   private DeepChecks() {}
 
   static List<Check> all() {
@@ -67,6 +70,10 @@ final class DeepChecks {
             .search(onceFounded(STORMY, 500, 1_500)),
         moving(MOVING.safety("moving", RESTARTS)).search(onceFounded(STORMY, 2_000, 800)),
         stormy(FIVE.safety("five", RESTARTS)).search(onceFounded(STORMY, 1_000, 600)),
+        ALONE
+            .progress("alone", INTACT_DISK)
+            .reachesMark("log truncated")
+            .search(Search.deep(STORMY, 300, 150)),
         stormy(THREE.progress("deep", Crash.values()))
             .reachesMark("snapshot installed", "leader cut off")
             .search(onceFounded(STORMY, 3_000, 300)),

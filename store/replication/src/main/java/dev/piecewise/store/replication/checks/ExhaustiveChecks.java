@@ -24,6 +24,14 @@ final class ExhaustiveChecks {
   private static final Group ONE_CHANGE =
       Group.ofThree(new Demand(0, 0, 0).changing(List.of(List.of(3, 1, 2)))).withSpares(3);
 
+  /** With two members, the one that is leaving is still needed to elect the other. */
+  private static final Group SHRINKING =
+      new Group(
+          List.of(0, 1),
+          List.of(),
+          Replicas.TINY,
+          new Demand(0, 0, 0).changing(List.of(List.of(1))));
+
   private static final Bounds CALM = Bounds.standard().timers(0).inFlight(2).queued(2);
   private static final Bounds ONE_CRASH = CALM.crashes(1).damagedDisks(1);
 
@@ -55,6 +63,8 @@ final class ExhaustiveChecks {
             .search(Search.exhaustive(ONE_CRASH)),
         changingLeader(ONE_SNAPSHOT.progress("any-crash", Crash.values()))
             .search(onceFounded(ONE_CRASH.timers(1).inFlight(1))),
+        changingLeader(SHRINKING.progress("leader-leaves"))
+            .search(Search.exhaustive(CALM.timers(1))),
         changingLeader(ONE_COMMAND.safety("leader-restarts-and-is-suspected"))
             .faults(ofFirstLeader(INTACT_DISK))
             .search(onceFounded(ONE_CRASH.timers(1)))
