@@ -14,7 +14,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A cluster on this machine, with a process for each node. */
-public record LocalCluster(ClusterFolder folder, ClusterConfig config) {
+public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure tenure) {
+  /** How long the nodes that are started through this object run. */
+  enum Tenure {
+    UNTIL_STOPPED,
+    WHILE_THIS_PROCESS_LIVES
+  }
+
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
@@ -30,15 +36,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config) {
                 () ->
                     new Exit(
                         Exit.BAD_INPUT,
-                        "there is no cluster in " + folder.path() + ": start one with up.")));
+                        "there is no cluster in " + folder.path() + ": start one with up.")),
+        Tenure.UNTIL_STOPPED);
   }
 
   /** Founds a cluster or resumes the one that is there, and returns once every shard serves. */
-  public static LocalCluster up(ClusterFolder folder, ShapeOptions shape)
+  static LocalCluster up(ClusterFolder folder, ShapeOptions shape, Tenure tenure)
       throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       Optional<ClusterConfig> before = folder.config();
-      var cluster = new LocalCluster(folder, shape.applyTo(before));
+      var cluster = new LocalCluster(folder, shape.applyTo(before), tenure);
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
         folder.found(cluster.config);
@@ -161,7 +168,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config) {
     Process ours = spawned.get(id);
     if (ours == null && node.find().isEmpty()) {
       Ports.requireFree(List.of(config.node(id)));
-      spawned.put(id, node.spawn(processorsForEach()));
+      spawned.put(id, node.spawn(processorsForEach(), tenure));
     } else if (ours != null && !ours.isAlive()) {
       throw ours.exitValue() == Exit.BAD_INPUT
           ? new Exit(Exit.BAD_INPUT, "node " + id + " cannot start: " + node.lastWords())

@@ -5,6 +5,7 @@ import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.StoreNode;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
+
+  @Option(names = "--until-end-of-input", description = "Stops when standard input is closed.")
+  private boolean untilEndOfInput;
 
   @ArgGroup(multiplicity = "1")
   private Description description;
@@ -103,7 +107,11 @@ public final class NodeCommand implements Callable<Integer> {
     StoreNode.start(config, id, data);
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
-    Thread.currentThread().join();
+    if (untilEndOfInput) {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } else {
+      Thread.currentThread().join();
+    }
     return Exit.HELD;
   }
 

@@ -39,8 +39,8 @@ record NodeProcess(ClusterFolder folder, int id) {
     return arguments.containsAll(List.of(Piecewise.class.getName(), path.toString()));
   }
 
-  /** Starts a process that outlives this one, and that acts as if it had so many processors. */
-  Process spawn(int processors) throws IOException {
+  /** Starts a process that acts as if it had so many processors. */
+  Process spawn(int processors, LocalCluster.Tenure tenure) throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       // In a session of its own, it is spared the Ctrl-C and the hang-up of this terminal.
@@ -52,6 +52,10 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
 
+    if (tenure == LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES) {
+      // Its input is a pipe from this process, which closes however that ends.
+      command.add("--until-end-of-input");
+    }
     var builder =
         new ProcessBuilder(command)
             .directory(folder.path().toFile())
@@ -61,7 +65,7 @@ record NodeProcess(ClusterFolder folder, int id) {
     builder.environment().put("CLASSPATH", classPath());
     Process process = builder.start();
     Files.writeString(folder.pidFile(id), process.pid() + "\n");
-    process.getOutputStream().close();
+
     return process;
   }
 

@@ -5,7 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A local cluster that lasts for one command. Even Ctrl-C leaves no process and no folder. */
+/**
+ * A local cluster that lasts for one command. Ctrl-C leaves nothing behind, and kill -9 only the
+ * folder.
+ */
 public final class ScratchCluster implements AutoCloseable {
   private final ClusterFolder folder;
 
@@ -17,7 +20,7 @@ public final class ScratchCluster implements AutoCloseable {
   }
 
   public LocalCluster up(ShapeOptions shape) throws IOException, InterruptedException {
-    return LocalCluster.up(folder, shape);
+    return LocalCluster.up(folder, shape, LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES);
   }
 
   @Override
@@ -29,9 +32,20 @@ public final class ScratchCluster implements AutoCloseable {
         node.destroyForcibly();
         node.onExit().join();
       }
+      showBreakdowns();
       Folders.erase(folder.path());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The log of a node that broke down is the only evidence, and is about to be erased. */
+  private void showBreakdowns() throws IOException {
+    for (int node = 0; Files.exists(folder.log(node)); node++) {
+      String log = Files.readString(folder.log(node));
+      if (log.contains("ERROR") || log.contains("Error") || log.contains("Exception")) {
+        System.err.printf("The log of node %d:%n%s", node, log);
+      }
     }
   }
 }

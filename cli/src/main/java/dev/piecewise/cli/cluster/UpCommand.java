@@ -23,7 +23,8 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    LocalCluster cluster = LocalCluster.up(where.folder(), shape);
+    LocalCluster cluster =
+        LocalCluster.up(where.folder(), shape, LocalCluster.Tenure.UNTIL_STOPPED);
     ClusterConfig config = cluster.config();
     spec.commandLine()
         .getOut()

@@ -68,6 +68,23 @@ class DemoAndBenchTest {
   }
 
   @Test
+  void theNodesOfAKilledDemoDieWithIt() throws Exception {
+    Process demo = demo();
+    readUntil(demo.inputReader(), "Opening");
+    List<ProcessHandle> nodes = demo.children().toList();
+    assertThat(nodes).hasSize(3);
+
+    demo.toHandle().destroyForcibly();
+    long deadlineNanos = System.nanoTime() + TestCluster.PATIENCE.toNanos();
+    while (nodes.stream().anyMatch(node -> node.info().arguments().isPresent())) {
+      assertThat(System.nanoTime())
+          .as("the time by which they have stopped")
+          .isLessThan(deadlineNanos);
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void benchReportsAnAuditedRunAndCanGoOnFromItsBalances() throws Exception {
     String[] brief = {"--rate=500", "--time=2s", "--warm-up=1s", "--accounts=5000"};
     try (var cluster = TestCluster.start(root, 3, 8)) {
