@@ -12,18 +12,13 @@ final class Saver {
 
   record Synced(long position) implements Reminder {}
 
-  /** Nobody has asked for a chunk for a while. */
-  record LoanOver() implements Reminder {}
-
   private final TableSettings settings;
 
-  /** The position of the latest sync that was asked for; {@code reported <= saved <= syncing}. */
+  /** The position of the latest sync that was asked for; {@code saved <= syncing}. */
   private long syncing;
 
   private long saved;
-  private long reported;
   private long unsyncedBytes;
-  private boolean lending;
 
   Saver(TableSettings settings) {
     this.settings = settings;
@@ -37,7 +32,6 @@ final class Saver {
   void opened(long position, Context context) {
     syncing = position;
     saved = position;
-    reported = position;
     unsyncedBytes = 0;
     context.cancel(new Due());
   }
@@ -52,24 +46,13 @@ final class Saver {
     }
   }
 
-  /**
-   * Another replica is copying this one, and will then want the commands since its first chunk. If
-   * the log forgot those meanwhile, a long copy would be followed by another, for ever.
-   */
-  void lend(Context context) {
-    lending = true;
-    context.setTimer(new LoanOver(), settings.lendFor());
-  }
-
   void remind(Reminder reminder, long position, Context context) {
     switch (reminder) {
       case Due() -> sync(position, context);
-      case Synced(long synced) -> saved = synced;
-      case LoanOver() -> lending = false;
-    }
-    if (saved - reported > (lending ? settings.lendCommands() : 0)) {
-      reported = saved;
-      context.send(context.self(Log.REPLICA), new Log.Saved(saved));
+      case Synced(long synced) -> {
+        saved = synced;
+        context.send(context.self(Log.REPLICA), new Log.Saved(saved));
+      }
     }
   }
 

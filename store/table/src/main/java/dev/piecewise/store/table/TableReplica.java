@@ -61,7 +61,7 @@ public final class TableReplica implements Machine<Object> {
         }
       }
       case Log.Notice notice -> heed(notice, context);
-      case Copying.Want want -> lend(want, context);
+      case Copying.Want want -> sendChunk(want, context);
       case Copying.Chunk chunk -> {
         if (copy != null && copy.take(chunk, table, context)) {
           context.mark("table copied");
@@ -117,9 +117,8 @@ public final class TableReplica implements Machine<Object> {
     }
   }
 
-  private void lend(Copying.Want want, Context context) {
+  private void sendChunk(Copying.Want want, Context context) {
     if (table.position() >= want.atLeast()) {
-      saver.lend(context);
       context.send(
           context.self(Copying.PEER).on(want.copier()),
           table.chunk(want.from(), settings.chunkBytes(), context.disk()));

@@ -11,9 +11,6 @@ import java.time.Duration;
  * @param chunkBytes a chunk of a copy ends with the row that takes it to this size
  * @param chunkTimeout how long to wait for a chunk before asking again
  * @param chunkAttempts how often to ask for one chunk before giving the copy up
- * @param lendFor how long after serving a chunk the log is kept from forgetting, since the copier
- *     will need every command since its copy began
- * @param lendCommands how many saved commands are kept for that at most
  */
 public record TableSettings(
     long saveAfterCommands,
@@ -21,9 +18,7 @@ public record TableSettings(
     Duration saveAfter,
     int chunkBytes,
     Duration chunkTimeout,
-    int chunkAttempts,
-    Duration lendFor,
-    long lendCommands) {
+    int chunkAttempts) {
 
   public static TableSettings production() {
     return savingEvery(20_000);
@@ -32,13 +27,6 @@ public record TableSettings(
   /** Production settings, except for how many commands come between syncs. */
   public static TableSettings savingEvery(long commands) {
     return new TableSettings(
-        commands,
-        32 << 20,
-        Duration.ofSeconds(30),
-        512 << 10,
-        Duration.ofSeconds(1),
-        5,
-        Duration.ofSeconds(10),
-        500_000);
+        commands, 32 << 20, Duration.ofSeconds(30), 512 << 10, Duration.ofSeconds(1), 5);
   }
 }

@@ -38,11 +38,6 @@ final class DrivenReplica implements Context, Disk {
     return settle();
   }
 
-  List<Object> fire(Object timer) {
-    replica.remind(timer, this);
-    return settle();
-  }
-
   List<Object> apply(Disk.Change... changes) {
     return receive(new Log.Apply(replica.status().applied() + 1, new Batch(List.of(changes))));
   }

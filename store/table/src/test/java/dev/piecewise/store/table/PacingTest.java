@@ -12,16 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What no search can judge: sizes in bytes, long scans, and what waits for a timer. */
+/** What no search can judge: sizes in bytes, and tables of many rows. */
 class PacingTest {
   private static final int SAVE_AFTER_COMMANDS = 2;
   private static final int SAVE_AFTER_BYTES = 50_000;
   private static final int CHUNK_BYTES = 10_000;
-  private static final int LEND_COMMANDS = 4;
   private static final Duration ANY = Duration.ofSeconds(1);
   private static final TableSettings SETTINGS =
-      new TableSettings(
-          SAVE_AFTER_COMMANDS, SAVE_AFTER_BYTES, ANY, CHUNK_BYTES, ANY, 2, ANY, LEND_COMMANDS);
+      new TableSettings(SAVE_AFTER_COMMANDS, SAVE_AFTER_BYTES, ANY, CHUNK_BYTES, ANY, 2);
 
   private record Large(int approximateBytes) implements Table.Sized {}
 
@@ -53,24 +51,5 @@ class PacingTest {
   void oneLargeCommandIsSavedAtOnce() {
     assertThat(source.apply(new Disk.Put(Bytes.of("a"), new Large(SAVE_AFTER_BYTES))))
         .containsExactly(new Log.Saved(1));
-  }
-
-  @Test
-  void theLogMayNotForgetWhileItsTableIsCopied() {
-    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
-    for (int command = 0; command < LEND_COMMANDS; command++) {
-      assertThat(source.apply()).isEmpty();
-    }
-    assertThat(source.fire(new Saver.LoanOver())).containsExactly(new Log.Saved(LEND_COMMANDS));
-  }
-
-  @Test
-  void aCopyThatNeverEndsCannotMakeTheLogGrowForEver() {
-    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
-    int beyond = LEND_COMMANDS + SAVE_AFTER_COMMANDS;
-    for (int command = 1; command < beyond; command++) {
-      source.apply();
-    }
-    assertThat(source.apply()).containsExactly(new Log.Saved(beyond));
   }
 }

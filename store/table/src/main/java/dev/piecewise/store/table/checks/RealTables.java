@@ -15,10 +15,9 @@ public final class RealTables {
 
   private RealTables() {}
 
-  /** One row to a chunk, two tries for each, and a loan of one command. */
+  /** One row to a chunk, and two tries for each. */
   public static TableSettings tiny(int saveAfterCommands) {
-    return new TableSettings(
-        saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, ANY_TIME, 1);
+    return new TableSettings(saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2);
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
