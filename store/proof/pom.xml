@@ -19,5 +19,10 @@
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

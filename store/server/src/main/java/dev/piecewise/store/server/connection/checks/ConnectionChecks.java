@@ -32,7 +32,7 @@ public final class ConnectionChecks implements Suite {
       Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT);
 
   /** Batches of three operations, two TXN calls at a time, and room for about four replies. */
-  private static final ConnectionSettings TINY =
+  public static final ConnectionSettings TINY =
       new ConnectionSettings(3, 64, 2, 2, Duration.ofMillis(1), 2, 64, 1);
 
   private static final Faults FAULTS =

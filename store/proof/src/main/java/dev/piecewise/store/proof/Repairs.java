@@ -1,0 +1,30 @@
+package dev.piecewise.store.proof;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.replication.Replica;
+
+/** Keeps the service's assumption that a disk is damaged only once the last one is repaired. */
+final class Repairs implements Monitor {
+  private int lastDamaged = Log.NOBODY;
+
+  /** Every shard's replica on the last damaged node counts towards a majority again. */
+  static boolean areDone(View view, ShardMap map) {
+    int node = view.only(Repairs.class).lastDamaged;
+    return map.owners().stream()
+        .filter(owner -> owner.nodes().contains(node))
+        .map(owner -> view.at(Log.REPLICA.at(node, owner.name()), Replica.class))
+        .allMatch(replica -> replica != null && replica.hasStarted() && replica.status().trusted());
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Crashed(int node, Crash crash) && crash.damagesDisk()) {
+      lastDamaged = node;
+    }
+  }
+}

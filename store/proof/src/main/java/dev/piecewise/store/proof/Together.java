@@ -1,0 +1,149 @@
+package dev.piecewise.store.proof;
+
+import static dev.piecewise.store.proof.Cluster.ALL_REAL;
+import static dev.piecewise.store.proof.Cluster.COORDINATORS;
+import static dev.piecewise.store.proof.Cluster.ON_LOG_MODELS;
+import static dev.piecewise.store.proof.Tallies.A;
+import static dev.piecewise.store.proof.Tallies.B;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.log.model.LogModel;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.server.connection.checks.ConnectionChecks;
+import dev.piecewise.store.server.connection.model.AnyClient.Habits;
+import dev.piecewise.store.server.connection.model.ConnectionPieces;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Checks that run several real components together. The plan does not need them. They test the
+ * plan: a violation here that no component's check finds means that a model or a bound is wrong.
+ * They are also the baseline that checking piece by piece is measured against.
+ */
+final class Together {
+  private static final int WINDOW = 3;
+  private static final Bounds STORM =
+      Bounds.standard().crashes(4).damagedDisks(2).duplicates(10).mishaps(16).inFlight(80);
+  private static final Map<Bytes, Cell> KEYS = Map.of(A, Cell.ABSENT, B, Cell.ABSENT);
+
+  private static final Habits REDIS_CLIENT =
+      Habits.of(
+          2,
+          1,
+          "INCR a",
+          "MSET a 1 b 1",
+          "MGET a b",
+          "MSETNX a 5 b 5",
+          "MULTI; INCR a; INCR b; EXEC",
+          "WATCH a; MULTI; SET b x; EXEC",
+          "TXN t ADDMIN a -1 0 ADD b 1",
+          "TXN.STATUS t");
+
+  private Together() {}
+
+  /** Real participants on real tables, where commit meets stale leaders, lag and copies. */
+  static Check onLogModels() {
+    return promises("store.on-log-models", ON_LOG_MODELS)
+        .reaches(
+            "a deposed leader does not know it",
+            view -> view.all(LogModel.class).stream().anyMatch(LogModel::hasStaleLeader))
+        .search(Search.deep(STORM, 600, 2_000));
+  }
+
+  /** What {@code --whole} runs. No model stands in for anything; two serve as the judge. */
+  static List<Check> controls() {
+    return Stream.of(promises(), serializable(), redis(), progress()).map(Check::control).toList();
+  }
+
+  private static Check promises() {
+    return promises("whole.promises", ALL_REAL)
+        .reaches("50 messages in flight", view -> view.inFlight() >= 50)
+        .search(Search.deep(STORM, 2_000, 5_000));
+  }
+
+  private static Check promises(String name, Cluster cluster) {
+    Piece store =
+        StorePieces.promising(cluster.store(), false)
+            .watchedBy("the service's promises", ServicePromises::new);
+    return cluster
+        .check(name, store, StorePieces.anyClients(COORDINATORS, Tallies.commands(), WINDOW, true))
+        .reaches(
+            "after three crashes, a read finds five transactions",
+            view -> view.crashes() >= 3 && view.only(ServicePromises.class).mostFound() >= 5)
+        .reachesMark(
+            "answered Declined",
+            "answered InDoubt",
+            "table copied",
+            "recovered an undecided attempt",
+            "resolved to commit",
+            "resolved to abort");
+  }
+
+  /** Few requests at a time, since the judge weighs every order of those that are open. */
+  private static Check serializable() {
+    Command increments = run(new Op.Increment(A, 1), new Op.Increment(B, 1));
+    Command transfer = run(new Op.Add(A, -1, 0), new Op.Add(B, 1));
+    Command audit = run(new Op.Get(A), new Op.Get(B));
+    List<List<Command>> commands =
+        List.of(
+            List.of(increments, audit),
+            List.of(transfer, run(new Op.Get(B))),
+            List.of(run(new Op.Increment(B, 10)), run(new Op.Get(A)), audit));
+    Piece clients = StorePieces.anyClients(COORDINATORS, commands, 1, false);
+    return ALL_REAL
+        .check("whole.refines-store", ALL_REAL.store(), clients)
+        .refines(StorePieces.model(COORDINATORS, Map.of(), false))
+        .reaches("three crashes", view -> view.crashes() >= 3)
+        .reachesMark("answered Committed", "answered Declined", "answered InDoubt")
+        .search(Search.deep(STORM, 200, 3_000));
+  }
+
+  private static Check redis() {
+    var talking = COORDINATORS.subList(0, 2);
+    Piece service =
+        ConnectionPieces.real(talking, ConnectionChecks.TINY)
+            .and(ALL_REAL.store())
+            .hide(Store.COORDINATOR, Store.CLIENT);
+    Piece clients = ConnectionPieces.anyClients(talking, List.of(REDIS_CLIENT, REDIS_CLIENT));
+    return ALL_REAL
+        .check("whole.refines-connection", service, clients)
+        .refines(ConnectionPieces.model(talking, KEYS))
+        .reaches("three crashes", view -> view.crashes() >= 3)
+        .reachesMark("reply array", "reply touched", "reply COMMITTED", "reply INDOUBT")
+        .search(Search.deep(STORM.crashes(3), 200, 2_000));
+  }
+
+  private static Check progress() {
+    return ALL_REAL
+        .check("whole.progress", ALL_REAL.store(), PatientClient.onEachNode(Tallies.commands()))
+        .finishes("every request has its outcome, and no key is held", Together::isFinished)
+        .reaches("three crashes", view -> view.crashes() >= 3)
+        .search(Search.deep(STORM, 200, 2_000));
+  }
+
+  private static boolean isFinished(View view) {
+    List<Participant.Status> serving =
+        view.all(Participant.class).stream()
+            .map(Participant::status)
+            .filter(Participant.Status::serving)
+            .toList();
+    return serving.size() == Cluster.MAP.owners().size()
+        && serving.stream().allMatch(status -> status.undecided() == 0)
+        && view.all(PatientClient.class).stream().allMatch(PatientClient::isAnswered);
+  }
+
+  private static Command run(Op... ops) {
+    return new Command.Run(List.of(ops));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.piecewise.store.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.junit.CheckTests;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreProofTest {
+  private final Plan plan = new StoreProof().plans().getFirst();
+
+  @TestFactory
+  Stream<DynamicTest> thePlanAddsUpAndTheControlsHold() {
+    return CheckTests.of(new StoreProof());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replication", "table", "participant", "coordinator", "connection"})
+  void eachComponentIsShownToRefineItsModel(String component) {
+    assertThat(plan.checks()).anyMatch(check -> isRefinementOf(component, check));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replication", "table", "participant", "coordinator"})
+  void thePlanIsRefusedWithoutALayersRefinement(String component) {
+    List<Check> rest =
+        plan.checks().stream().filter(check -> !isRefinementOf(component, check)).toList();
+    var broken =
+        new Plan(plan.name(), plan.claim(), plan.whole(), rest, plan.assumptions(), plan.anySize());
+    assertThatThrownBy(broken::verify)
+        .isInstanceOf(CompositionError.class)
+        .hasMessageContaining("no check refines it");
+  }
+
+  private static boolean isRefinementOf(String component, Check check) {
+    return check.kind() == Check.Kind.REFINEMENT && check.name().startsWith(component + ".");
+  }
+}
