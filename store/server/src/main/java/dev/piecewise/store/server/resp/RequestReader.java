@@ -30,7 +30,7 @@ public final class RequestReader {
   private byte[] line = new byte[32];
   private int lineLength;
 
-  private final ArrayList<Bytes> words = new ArrayList<>();
+  private List<Bytes> words = new ArrayList<>();
   private int wordsLeft;
   private int requestBytes;
 
@@ -150,7 +150,7 @@ public final class RequestReader {
         oversized == null
             ? new Request.Words(List.copyOf(words))
             : new Request.Oversized(oversized);
-    words.clear();
+    words = new ArrayList<>();
     requestBytes = 0;
     return request;
   }

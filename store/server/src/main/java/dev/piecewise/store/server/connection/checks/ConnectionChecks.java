@@ -11,7 +11,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.contracts.store.model.StoreModel;
+import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.model.AnyClient;
 import dev.piecewise.store.server.connection.model.AnyClient.Habits;
@@ -48,7 +48,7 @@ public final class ConnectionChecks implements Suite {
   private static final List<Habits> CONTROL_WORDS =
       List.of(
           Habits.of(
-              5, 2, "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"),
+              7, 1, "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"),
           Habits.of(0, 0));
 
   private static final List<Habits> WATCHES =
@@ -127,7 +127,7 @@ public final class ConnectionChecks implements Suite {
   public List<Check> checks() {
     Search small = Search.exhaustive(SMALL);
     return List.of(
-        pacing("connection.paced", ANY_CALL, small),
+        pacing("connection.paced.any", ANY_CALL, small),
         pacing("connection.paced.deep", MIXED, Search.deep(LARGE, 20_000, 300))
             .reaches("three crashes", view -> view.crashes() >= 3),
         refinement("pipelines", PIPELINES, small)
@@ -154,14 +154,15 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("reply touched", "went on after a decline", "reply INDOUBT"),
         refinement("deep.crashes", BRIEF, Search.deep(LARGE.mishaps(0), 100, 80))
             .reaches("three crashes", view -> view.crashes() >= 3),
-        progress("connection.answers", ANY_CALL, small),
+        progress("connection.answers.any", ANY_CALL, small),
+        progress("connection.answers.msetnx", GUESSES, small),
         progress("connection.answers.deep", MIXED, Search.deep(LARGE, 5_000, 300))
             .reaches("three crashes", view -> view.crashes() >= 3));
   }
 
   private static Piece onTheStoreModel() {
     return ConnectionPieces.real(COORDINATORS, TINY)
-        .and(Piece.model("store model").share(() -> new StoreModel(KEYS, false), COORDINATORS));
+        .and(StorePieces.model(COORDINATORS, KEYS, false));
   }
 
   private static Check pacing(String name, List<Habits> habits, Search search) {

@@ -1,0 +1,117 @@
+package dev.piecewise.cli.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The parts of the wire that Redis cannot be asked about: TXN, and the limits. */
+class BeyondRedisTest {
+  private static final String OK = "+OK\r\n";
+  private static final String COMMITTED = "+COMMITTED\r\n";
+  private static final String LARGEST = "v".repeat(1 << 20);
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static RawClient client;
+  private static RawClient elsewhere;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder.resolve("cluster"), 3, 8);
+    client = new RawClient(cluster.port(0));
+    elsewhere = new RawClient(cluster.port(1));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    try (var _ = cluster;
+        var _ = client;
+        var _ = elsewhere) {}
+  }
+
+  @Test
+  void anIdKeepsItsOutcomeAtEveryNode() throws IOException {
+    List<String> early = words("TXN early ADD bob 30 ADDMIN alice -30 0");
+    List<String> deposit = words("TXN deposit IFABSENT alice ADD alice 100");
+    assertThat(client.call("TXN.STATUS", "early")).isEqualTo("+UNKNOWN\r\n");
+    assertThat(client.call(early)).isEqualTo("+DECLINED 1\r\n");
+    assertThat(client.call(deposit)).isEqualTo(COMMITTED);
+
+    assertThat(elsewhere.call(early)).isEqualTo("+DECLINED 1\r\n");
+    assertThat(elsewhere.call(deposit)).isEqualTo(COMMITTED);
+    assertThat(elsewhere.call("TXN.STATUS", "deposit")).isEqualTo(COMMITTED);
+    assertThat(elsewhere.call(words("TXN deposit ADD alice 1"))).startsWith("-IDREUSED ");
+    assertThat(elsewhere.call("MGET", "alice", "bob")).isEqualTo("*2\r\n$3\r\n100\r\n$-1\r\n");
+  }
+
+  @Test
+  void aDeadlineMustBeNeitherPastNorFarOff() throws IOException {
+    long now = System.currentTimeMillis();
+    assertThat(client.call(words("TXN past UNTIL 1 SET dated 1"))).startsWith("-EXPIRED ");
+    assertThat(client.call(words("TXN far UNTIL " + 2 * now + " SET dated 1"))).startsWith("-ERR ");
+    assertThat(client.call(words("TXN near UNTIL " + (now + 600_000) + " IFABSENT dated")))
+        .isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void aReadWaitsForThePipelinedTransactionsBeforeIt() throws IOException {
+    var commands = new ArrayList<List<String>>();
+    IntStream.range(0, 200).forEach(id -> commands.add(words("TXN add" + id + " ADD sum 1")));
+    commands.add(words("GET sum"));
+    client.send(commands);
+    for (int id = 0; id < 200; id++) {
+      assertThat(client.reply()).isEqualTo(COMMITTED);
+    }
+    assertThat(client.reply()).isEqualTo("$3\r\n200\r\n");
+  }
+
+  @Test
+  void aThousandLongKeysCanBeWatchedAndWritten() throws IOException {
+    List<String> keys = IntStream.range(0, 1_000).mapToObj("%01024d"::formatted).toList();
+    assertThat(client.call(command("WATCH", keys.stream()))).isEqualTo(OK);
+    client.call("MULTI");
+    client.call(command("MSET", keys.stream().flatMap(key -> Stream.of(key, "1"))));
+    assertThat(client.call("EXEC")).isEqualTo("*1\r\n" + OK);
+    assertThat(elsewhere.call(command("EXISTS", keys.stream()))).isEqualTo(":1000\r\n");
+  }
+
+  @Test
+  void onlyASingleCommandIsLimitedToEightMebibytes() throws IOException {
+    List<String> keys = IntStream.range(0, 14).mapToObj(key -> "large" + key).toList();
+    for (List<String> half : List.of(keys.subList(0, 7), keys.subList(7, 14))) {
+      assertThat(
+              client.call(command("MSET", half.stream().flatMap(key -> Stream.of(key, LARGEST)))))
+          .isEqualTo(OK);
+    }
+    assertThat(client.call("APPEND", "large0", "v")).startsWith("-ERR too large");
+    assertThat(client.call(command("MGET", keys.stream()))).startsWith("-ERR too large");
+
+    client.send(keys.stream().map(key -> List.of("GET", key)).toList());
+    for (int read = 0; read < keys.size(); read++) {
+      assertThat(client.reply()).hasSizeGreaterThan(LARGEST.length());
+    }
+  }
+
+  @Test
+  void flushAllIsRefusedUnlessAllowed() throws IOException {
+    assertThat(client.call("FLUSHALL")).startsWith("-ERR ").contains("--allow-flush");
+  }
+
+  private static List<String> words(String command) {
+    return List.of(command.split(" "));
+  }
+
+  private static List<String> command(String name, Stream<String> arguments) {
+    return Stream.concat(Stream.of(name), arguments).toList();
+  }
+}
