@@ -33,3 +33,5 @@ Each was planted once and run against the exhaustive check named, on 4 threads o
 The exhaustive checks at first missed the last two, and only the deep ones found them (in 31 and 458 runs). The first needs six
 commands where the client sent five, so it now sends seven. The second is safe, and there was no check of progress with a rival
 deleting keys; now there is.
+
+The comparison with Redis was tried with one bug, that `WATCH` inside `MULTI` aborts it, and failed in its first episode.
