@@ -36,6 +36,9 @@ final class Lock {
   private long waitingDelta;
   private int waitingDebits;
 
+  /** Declines have had their turn, so the next is the credits', however short the key is. */
+  private boolean creditsAreDue;
+
   /** Whether a need can join the holders. */
   boolean admits(Need need, Key key) {
     if (holders.isEmpty()) {
@@ -64,7 +67,7 @@ final class Lock {
    * pending. Without one, the debits would queue for ever longer.
    */
   boolean isShort(Key key) {
-    if (waitingDebits == 0 || key.number().isEmpty()) {
+    if (waitingDebits == 0 || creditsAreDue || key.number().isEmpty()) {
       return false;
     }
     long afterAll =
@@ -122,6 +125,12 @@ final class Lock {
     holders.add(party);
     mode = party.need().modeOn(key.number());
     generation = key.generation();
+    creditsAreDue |= mode == Need.Mode.READ;
+  }
+
+  /** Notes that the whole queue has been offered the row. */
+  void endTurn() {
+    creditsAreDue &= mode == Need.Mode.READ;
   }
 
   void release(Party party) {

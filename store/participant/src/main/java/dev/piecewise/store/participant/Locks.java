@@ -105,6 +105,7 @@ final class Locks {
         grantTurns(lock, allButCredits, generation, grant);
       }
       grantTurns(lock, List.copyOf(lock.waiters), generation, grant);
+      lock.endTurn();
       if (!lock.waiters.isEmpty()) {
         lock.youngerObstacles(keyIn(row, generation)).forEach(wound);
       }

@@ -26,6 +26,22 @@ class HotKeysTest {
     assertThat(ledger.waitMillis(0.99)).isLessThan(50);
   }
 
+  @Test
+  void hopelessDebitsAndSmallCreditsDoNotStarveEachOther() {
+    ledger.offer(3_000, ledger.onHottest(key -> new Op.Add(key, -1_000_000, 0)));
+    ledger.offer(3_000, ledger.onHottest(key -> new Op.Add(key, 1)));
+    ledger.store.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(ledger.waitMillis(1)).isLessThan(50);
+  }
+
+  @Test
+  void anExclusiveWriterGetsItsTurnAmongAdders() {
+    ledger.offer(3_000, ledger.onHottest(key -> new Op.Add(key, 1)));
+    ledger.offer(20, ledger.onHottest(key -> new Op.Increment(key, 1)));
+    ledger.store.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(ledger.waitMillis(1)).isLessThan(50);
+  }
+
   private void run(int snapshotsPerSecond) {
     for (int second = 0; second < 2; second++) {
       ledger.offer(40_000, ledger::transfer);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Open-loop transfers and reads on Zipf-distributed accounts, in a {@link SimulatedStore}. */
 final class Ledger {
@@ -56,6 +57,18 @@ final class Ledger {
     long amount = 1L + random.nextInt(100);
     Part debit = Part.of(new Op.Add(pair.getFirst(), -amount, 0));
     store.transact(List.of(debit, Part.of(new Op.Add(pair.getLast(), amount))), answer);
+  }
+
+  /** Runs one operation on the hottest account, in an attempt that spans two shards. */
+  Consumer<Consumer<List<Vote>>> onHottest(Function<Bytes, Op> op) {
+    Bytes hottest = account(0);
+    Bytes other =
+        pairOnTwoShards().stream()
+            .filter(it -> store.shardOf(it) != store.shardOf(hottest))
+            .findFirst()
+            .orElseThrow();
+    return answer ->
+        store.transact(List.of(Part.of(op.apply(hottest)), Part.of(new Op.Exists(other))), answer);
   }
 
   void balance(Consumer<List<Vote>> answer) {

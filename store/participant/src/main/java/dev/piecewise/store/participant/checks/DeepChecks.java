@@ -14,6 +14,7 @@ import java.util.List;
 /** Long random runs of many attempts on shared keys, through crashes and changes of leader. */
 final class DeepChecks {
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
+  private static final Habits PATIENT = new Habits(2, false, false, Integer.MAX_VALUE);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
 
   /**
@@ -33,6 +34,7 @@ final class DeepChecks {
     return List.of(
         bank(),
         poverty(),
+        rivals(),
         longLived(),
         refinement("contention", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 200)
             .reaches("two attempts hold keys", view -> Books.mostUndecided(view) >= 2)
@@ -41,6 +43,7 @@ final class DeepChecks {
             .reachesMark("recovered an undecided attempt", "asked about a forgotten attempt"),
         refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 100)
             .reaches("everything is answered", DeepChecks::isAnswered),
+        declined(),
         agingRefinement().onRequest(),
         coordinatorsDie(),
         coordinatorsPersist());
@@ -55,12 +58,26 @@ final class DeepChecks {
         .search(Search.deep(STORMY, 2_000, 800));
   }
 
+  /** Few timers and mishaps, or most attempts would be refused before they meet. */
   private static Check poverty() {
     return keepingBooks(
-            Cluster.of(TIGHT, 2, 1)
-                .allReal("participant.safety.poverty", Workloads.POVERTY, THOROUGH))
+            Cluster.of(Participants.PLAIN, 1, 1)
+                .allReal("participant.safety.poverty", Workloads.POVERTY, PATIENT))
         .reachesMark("wounded a younger holder", "refused as busy")
-        .search(Search.deep(STORMY, 2_000, 400));
+        .search(Search.deep(STORMY.timers(6).mishaps(2), 5_000, 300));
+  }
+
+  /** Begins with a deposed leader that still serves, before the coordinators have sent anything. */
+  private static Check rivals() {
+    Bounds calm = Bounds.standard().timers(0).mishaps(0);
+    Search toRivals = Search.deep(calm.mishaps(1).inFlight(0), 100_000, 60);
+    return Cluster.of(Participants.PLAIN, 2, 1)
+        .allReal("participant.safety.rival-leaders", Workloads.DEPOSIT_AND_PAY, PATIENT)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reaches("the payment commits", view -> view.only(AnyCoordinator.class).commits() == 1)
+        .search(
+            Search.deep(calm, 20_000, 100)
+                .from("two replicas serve", Books::twoServeOneShard, toRivals, 4));
   }
 
   private static Check longLived() {
@@ -78,6 +95,14 @@ final class DeepChecks {
         .refinement("participant.refines-shard." + name, errands, MEASURED)
         .reaches("three crashes", view -> view.crashes() == 3)
         .search(Search.deep(STORMY, runs, 400));
+  }
+
+  private static Check declined() {
+    return Cluster.of(Participants.PLAIN, 1, 1, 1)
+        .refinementBesideReal(
+            "participant.refines-shard.declined", Workloads.DECLINED_AND_READ, PATIENT)
+        .reachesMark("waited for keys", "resolved to abort")
+        .search(Search.deep(Bounds.standard().timers(3).mishaps(0), 3_000, 100));
   }
 
   private static Check agingRefinement() {

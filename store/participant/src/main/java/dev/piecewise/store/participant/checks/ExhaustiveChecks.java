@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Every state of a few small situations, each chosen for one mechanism. */
 final class ExhaustiveChecks {
-  private static final Habits ONCE = new Habits(1, false, false, 2);
+  private static final Habits ONCE = new Habits(1, false, false, Integer.MAX_VALUE);
   private static final Bounds CALM = Bounds.standard().mishaps(0).timers(0);
 
   private ExhaustiveChecks() {}
@@ -24,6 +24,8 @@ final class ExhaustiveChecks {
             .onRequest(),
         twoDebits(),
         besideModel(),
+        declined().onRequest(),
+        pipeline(),
         staleLeader(),
         aging("late-retry", Workloads.LATE_RETRY).reachesMark("forgot an id"),
         aging("long-watch", Workloads.LONG_WATCH).reachesMark("forgot a deleted key"),
@@ -52,6 +54,21 @@ final class ExhaustiveChecks {
         .refinement("participant.refines-shard.resolution", Workloads.ONE_TRANSFER, ONCE)
         .reachesMark("resolved to commit", "resolved to abort", "refused an attempt unseen")
         .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));
+  }
+
+  private static Check declined() {
+    return Cluster.of(PLAIN, 1, 1, 1)
+        .refinementBesideReal(
+            "participant.refines-shard.declined-everywhere", Workloads.DECLINED_AND_READ, ONCE)
+        .reachesMark("waited for keys", "resolved to abort")
+        .search(Search.exhaustive(CALM.timers(1).inFlight(2).queued(2)));
+  }
+
+  private static Check pipeline() {
+    return Cluster.of(PLAIN, 1)
+        .refinement("participant.refines-shard.pipeline", Workloads.THREE_IN_A_ROW, ONCE)
+        .reaches("all are answered", view -> view.only(AnyCoordinator.class).isAnswered())
+        .search(Search.exhaustive(CALM.crashes(1).inFlight(2).queued(3)));
   }
 
   private static Check staleLeader() {

@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.model.Errand;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,9 +37,33 @@ final class Workloads {
   /** Each needs both keys to itself, so they can deadlock. */
   static final List<Errand> TWO_CONFLICTING = List.of(increments(0), increments(1));
 
-  /** Together they would overdraw. */
+  /** The second keeps its own floor in either order, but would break the first's. */
   static final List<Errand> TWO_DEBITS =
-      List.of(transfer(0, 0, HERE, THERE, 1), transfer(0, 1, HERE, THERE, 2));
+      List.of(
+          transact(0, 0, Part.of(new Op.Add(HERE, -1, 1)), Part.of(new Op.Add(THERE, 1))),
+          transfer(0, 1, HERE, THERE, 1));
+
+  /** Three shards: the middle one declines, while a read waits for the attempt on the first. */
+  static final List<Errand> DECLINED_AND_READ =
+      List.of(
+          transact(
+              0,
+              0,
+              Part.of(new Op.Increment(HERE, 1)),
+              Part.of(debit(BETWEEN, 1)),
+              Part.of(new Op.Get(THERE))),
+          readVersion(HERE));
+
+  /** Two shards: only a leader that has seen the deposit can pay. */
+  static final List<Errand> DEPOSIT_AND_PAY =
+      List.of(
+          transact(0, 0, Part.of(debit(ALSO_HERE, 1), new Op.Add(HERE, 1))),
+          transfer(0, 1, HERE, THERE, 3),
+          readVersion(HERE));
+
+  /** One shard: each builds on a write that the table may not show yet. */
+  static final List<Errand> THREE_IN_A_ROW =
+      Collections.nCopies(3, transact(0, 0, Part.of(new Op.Increment(HERE, 1))));
 
   static final List<Errand> WRITE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), readVersion(HERE));
@@ -84,11 +109,11 @@ final class Workloads {
   /** Two shards. Both keys here are short of money, and each attempt's credit meets a debit. */
   static final List<Errand> POVERTY =
       List.of(
-          swap(0, HERE, ALSO_HERE, 1),
-          swap(1, HERE, ALSO_HERE, 5),
-          swap(2, ALSO_HERE, HERE, 5),
-          swap(3, ALSO_HERE, HERE, 1),
-          swap(4, HERE, ALSO_HERE, 2),
+          split(0, HERE, ALSO_HERE, 1),
+          split(1, HERE, ALSO_HERE, 5),
+          split(2, ALSO_HERE, HERE, 5),
+          split(3, ALSO_HERE, HERE, 1),
+          split(4, HERE, ALSO_HERE, 2),
           transact(
               0, 5, Part.of(new Op.Get(HERE), new Op.Get(ALSO_HERE)), Part.of(new Op.Get(THERE))),
           readVersion(HERE));
@@ -129,10 +154,13 @@ final class Workloads {
         Part.of(new Op.Add(BETWEEN, 1)));
   }
 
-  /** A transfer within the first shard, in an attempt that spans both. */
-  private static Errand swap(long age, Bytes from, Bytes to, long amount) {
+  /** A payment of which one coin stays on the first shard. */
+  private static Errand split(long age, Bytes from, Bytes to, long amount) {
     return transact(
-        0, age, Part.of(debit(from, amount), new Op.Add(to, amount)), Part.of(new Op.Get(THERE)));
+        0,
+        age,
+        Part.of(debit(from, amount), new Op.Add(to, 1)),
+        Part.of(new Op.Add(THERE, amount - 1)));
   }
 
   private static Errand increments(long age) {

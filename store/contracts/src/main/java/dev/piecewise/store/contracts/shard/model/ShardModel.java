@@ -163,34 +163,16 @@ public final class ShardModel implements SharedModel<Object> {
   public void offer(Actions actions) {
     ballots.forEach(
         (attempt, ballot) -> {
-          offerVote(actions, attempt, ballot);
-          offerResolution(actions, attempt, ballot);
+          if (ballot.castable) {
+            actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
+          }
+          ballot.offerResolution(actions, map, owner);
           ballot.askers.forEach((asker, owed) -> offerAnswers(actions, attempt, asker, owed));
         });
     queries.offer(actions, map, contents);
     watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp(), this::reconsider);
     hints.offer(actions, watermarks.marks());
     offerAging(actions);
-  }
-
-  private void offerVote(Actions actions, Attempt attempt, Ballot ballot) {
-    if (ballot.castable) {
-      actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
-    }
-  }
-
-  private void offerResolution(Actions actions, Attempt attempt, Ballot ballot) {
-    if (ballot.vote == null || ballot.vote instanceof Vote.No) {
-      return;
-    }
-    for (int slot : ballot.prepare.slots()) {
-      if (slot != ballot.slot) {
-        boolean needed = ballot.held != null && !ballot.fellows.containsKey(slot);
-        String name = "resolve " + attempt + " at slot " + slot;
-        Steps.willIf(needed, actions, name, context -> resolve(attempt, slot, false, context));
-        actions.mishap(name + " at once", context -> resolve(attempt, slot, true, context));
-      }
-    }
   }
 
   private void offerAnswers(Actions actions, Attempt attempt, Ref<?> asker, boolean owed) {
@@ -271,28 +253,9 @@ public final class ShardModel implements SharedModel<Object> {
     reconsider();
   }
 
-  private void resolve(Attempt attempt, int slot, boolean insists, Context context) {
-    ShardMap.Owner fellow = map.ownerOf(slot);
-    Ref<Fellow.Message> asker = Fellow.at(context.choose(owner.nodes()), shard());
-    Ref<Fellow.Message> replica = Fellow.at(context.choose(fellow.nodes()), fellow.shard());
-    context.send(replica, new Fellow.Resolve(attempt, slot, insists, asker));
-  }
-
-  /** Tells the vote, which is a refusal if there was none. */
   private void tell(Attempt attempt, Ref<?> asker, Context context) {
-    Ballot ballot = ballots.get(attempt);
-    ballot.vote = ballot.vote == null ? Vote.Refused.CONFLICT : ballot.vote;
-    ballot.castable = false;
-    ballot.askers.put(asker, false);
-    if (asker.face().equals(Fellow.SHARD)) {
-      var resolved = new Fellow.Resolved(attempt, ballot.slot, Stance.of(ballot.vote));
-      context.send(asker.as(Fellow.SHARD), resolved);
-      return;
-    }
-    boolean busy = ballot.vote instanceof Vote.Refused && context.chooseBoolean();
-    Vote told = busy ? Vote.Refused.BUSY : ballot.vote;
-    context.send(asker.as(Shard.CLIENT), new Shard.Voted(attempt, ballot.slot, told));
-    if (attempt.stamp() < watermarks.sealedBelow()) {
+    ballots.get(attempt).tell(asker, context);
+    if (asker.face().equals(Shard.CLIENT) && attempt.stamp() < watermarks.sealedBelow()) {
       hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
     }
   }
@@ -307,7 +270,7 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   private Ballot ballot(Attempt attempt, int slot, Ref<?> asker) {
-    Ballot ballot = ballots.computeIfAbsent(attempt, _ -> new Ballot(slot));
+    Ballot ballot = ballots.computeIfAbsent(attempt, _ -> new Ballot(attempt, slot));
     Require.ofSender(ballot.slot == slot, "an attempt has one part on a shard");
     ballot.askers.put(asker, true);
     watermarks.saw(attempt);
