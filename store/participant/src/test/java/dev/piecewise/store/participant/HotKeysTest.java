@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.ops.Op;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

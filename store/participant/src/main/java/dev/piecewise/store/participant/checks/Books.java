@@ -4,6 +4,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Stored;
@@ -41,9 +42,18 @@ final class Books {
     return isQuiet(view) && rows(view, Stored.Cast.class).findAny().isEmpty();
   }
 
+  /** The table has to agree: a participant also serves while the news is on its way to it. */
   static boolean twoServeOneShard(View view) {
     return view.all(Participant.class).stream().filter(it -> it.status().serving()).count()
-        > view.all(TableModel.class).size();
+            > view.all(TableModel.class).size()
+        && view.all(TableModel.class).stream().anyMatch(table -> table.claimants() > 1);
+  }
+
+  /** Whether the first two replicas of the first shard each have an undecided attempt. */
+  static boolean twoReplicasHoldKeys(View view) {
+    return Stream.of(0, 1)
+        .map(node -> view.at(Shard.at(node, 0), Participant.class))
+        .allMatch(replica -> replica != null && replica.status().undecided() > 0);
   }
 
   static int mostUndecided(View view) {

@@ -67,17 +67,27 @@ final class DeepChecks {
         .search(Search.deep(STORMY.timers(6).mishaps(2), 5_000, 300));
   }
 
-  /** Begins with a deposed leader that still serves, before the coordinators have sent anything. */
+  /**
+   * A deposed leader soon learns of it in a random run, so this one is staged: first two replicas
+   * serve before anything is sent, then both vote on the same attempt, then anything may happen.
+   */
   private static Check rivals() {
     Bounds calm = Bounds.standard().timers(0).mishaps(0);
-    Search toRivals = Search.deep(calm.mishaps(1).inFlight(0), 100_000, 60);
+    Search toRivals = Search.deep(calm.mishaps(1).inFlight(1), 100_000, 30);
+    Search toBothVoting =
+        Search.deep(calm, 100_000, 60)
+            .from(
+                "two replicas serve",
+                view -> Books.twoServeOneShard(view) && !view.only(AnyCoordinator.class).hasBegun(),
+                toRivals,
+                2);
     return Cluster.of(Participants.PLAIN, 2, 1)
         .allReal("participant.safety.rival-leaders", Workloads.DEPOSIT_AND_PAY, PATIENT)
         .invariant("money is conserved", Books::moneyIsConserved)
         .reaches("the payment commits", view -> view.only(AnyCoordinator.class).commits() == 1)
         .search(
-            Search.deep(calm, 20_000, 100)
-                .from("two replicas serve", Books::twoServeOneShard, toRivals, 4));
+            Search.deep(calm, 10_000, 100)
+                .from("both hold keys", Books::twoReplicasHoldKeys, toBothVoting, 30));
   }
 
   private static Check longLived() {

@@ -58,8 +58,7 @@ final class Workloads {
   static final List<Errand> DEPOSIT_AND_PAY =
       List.of(
           transact(0, 0, Part.of(debit(ALSO_HERE, 1), new Op.Add(HERE, 1))),
-          transfer(0, 1, HERE, THERE, 3),
-          readVersion(HERE));
+          transfer(0, 1, HERE, THERE, 3));
 
   /** One shard: each builds on a write that the table may not show yet. */
   static final List<Errand> THREE_IN_A_ROW =

@@ -57,6 +57,10 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
     }
   }
 
+  public boolean hasBegun() {
+    return calls.stream().anyMatch(call -> call.requests > 0);
+  }
+
   public boolean isAnswered() {
     return calls.stream().allMatch(call -> call.answered);
   }
