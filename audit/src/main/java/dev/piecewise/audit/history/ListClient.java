@@ -1,0 +1,111 @@
+package dev.piecewise.audit.history;
+
+import static dev.piecewise.audit.history.Habit.command;
+import static dev.piecewise.audit.history.Habit.multi;
+
+import dev.piecewise.audit.history.Recorder.Connection;
+import dev.piecewise.audit.wire.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Reads and extends lists, in every way that the wire offers. */
+final class ListClient implements Habit {
+  private final Names names;
+  private final RandomGenerator random;
+
+  ListClient(Names names, RandomGenerator random) {
+    this.names = names;
+    this.random = random;
+  }
+
+  @Override
+  public void act(Connection connection) throws IOException {
+    switch (random.nextInt(12)) {
+      case 0, 1 -> connection.call(append());
+      case 2 -> connection.call(command("MGET", hotLists(6)));
+      case 3 -> connection.call(List.of("GET", names.anyList(random)));
+      case 4, 5, 6 -> connection.pipeline(multi(several(5, this::appendOrRead)));
+      case 7 -> connection.pipeline(mixedPipeline());
+      case 8 -> extendIfUntouched(connection, hotLists(3));
+      case 9 -> extendIfUntouched(connection, List.of(names.newQuietList(), names.newQuietList()));
+      case 10 -> extendIfEqual(connection, hotLists(3));
+      default -> connection.pipeline(multi(List.of(append(), failing(), append())));
+    }
+  }
+
+  /** A read that one shard can answer alone, which is what a deposed leader would get wrong. */
+  void glance(Connection connection) throws IOException {
+    connection.call(List.of("GET", names.hotList(random)));
+  }
+
+  private List<List<String>> mixedPipeline() {
+    var commands = new ArrayList<>(several(12, this::appendOrRead));
+    commands.addAll(multi(several(3, this::appendOrRead)));
+    commands.addAll(several(6, this::appendOrRead));
+    return commands;
+  }
+
+  /** Writes only the first list, so that both a lost update and write skew would show. */
+  private void extendIfUntouched(Connection connection, List<String> keys) throws IOException {
+    connection.call(command("WATCH", keys));
+    List<String> values = read(connection, keys);
+    if (values.isEmpty()) {
+      connection.call(List.of("UNWATCH"));
+    } else {
+      String longer = values.getFirst() + names.newElement();
+      connection.pipeline(multi(List.of(List.of("SET", keys.getFirst(), longer))));
+    }
+  }
+
+  private void extendIfEqual(Connection connection, List<String> keys) throws IOException {
+    List<String> values = read(connection, keys);
+    if (values.isEmpty()) {
+      return;
+    }
+    var words = new ArrayList<>(List.of("TXN", names.newId()));
+    for (int at = 0; at < keys.size(); at++) {
+      String key = keys.get(at);
+      String value = values.get(at);
+      words.addAll(value.isEmpty() ? List.of("IFABSENT", key) : List.of("IFEQ", key, value));
+      if (at == 0 || random.nextBoolean()) {
+        words.addAll(List.of("SET", key, value + names.newElement()));
+      }
+    }
+    connection.call(words);
+  }
+
+  /** The values, or none if the read failed. */
+  private static List<String> read(Connection connection, List<String> keys) throws IOException {
+    return connection.call(command("MGET", keys)) instanceof Reply.Sequence(var items)
+        ? items.stream().map(item -> item instanceof Reply.Bulk(String text) ? text : "").toList()
+        : List.of();
+  }
+
+  private List<String> appendOrRead() {
+    return switch (random.nextInt(4)) {
+      case 0 -> List.of("GET", names.hotList(random));
+      case 1 -> command("MGET", hotLists(3));
+      default -> append();
+    };
+  }
+
+  private List<String> append() {
+    return List.of("APPEND", names.hotList(random), names.newElement());
+  }
+
+  private static List<String> failing() {
+    return List.of("INCR", Names.WORD);
+  }
+
+  private List<String> hotLists(int most) {
+    return several(most, () -> names.hotList(random)).stream().distinct().toList();
+  }
+
+  private <T> List<T> several(int most, Supplier<T> each) {
+    return Stream.generate(each).limit(random.nextInt(1, most + 1)).toList();
+  }
+}

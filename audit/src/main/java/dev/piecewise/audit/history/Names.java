@@ -1,0 +1,84 @@
+package dev.piecewise.audit.history;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The keys, ids and list elements of one workload, shared by its clients. */
+final class Names {
+  /** Ends each element of a list. */
+  static final char SEPARATOR = ',';
+
+  /** A key that holds no integer, so that to increment it fails. */
+  static final String WORD = "word";
+
+  static final List<String> ACCOUNTS =
+      IntStream.range(0, 16).mapToObj(number -> "account:" + number).toList();
+
+  /**
+   * Few lists are in use at a time, so that clients collide, and not for long, so reads are short.
+   */
+  private static final int HOT_LISTS = 24;
+
+  private static final int ELEMENTS_PER_LIST = 24;
+
+  private final AtomicLong elements = new AtomicLong();
+  private final AtomicLong ids = new AtomicLong();
+  private final AtomicLong quietLists = new AtomicLong();
+
+  static boolean isAccount(String key) {
+    return key.startsWith("account:");
+  }
+
+  /** The list of one element that a transfer writes. It need not be on the shard of the id. */
+  static String receipt(String id) {
+    return "receipt:" + id;
+  }
+
+  static String id(long number) {
+    return "t" + number;
+  }
+
+  String newElement() {
+    return Long.toString(elements.getAndIncrement(), Character.MAX_RADIX) + SEPARATOR;
+  }
+
+  String newId() {
+    return id(ids.getAndIncrement());
+  }
+
+  long idCount() {
+    return ids.get();
+  }
+
+  String hotList(RandomGenerator random) {
+    return "list:" + (retiredLists() + random.nextInt(HOT_LISTS));
+  }
+
+  String anyList(RandomGenerator random) {
+    return "list:" + random.nextLong(retiredLists() + HOT_LISTS);
+  }
+
+  /** An absent list that no other client will write. */
+  String newQuietList() {
+    return "quiet:" + quietLists.getAndIncrement();
+  }
+
+  /** Every list that may have been written, but for the receipts. */
+  List<String> lists() {
+    var hot = LongStream.range(0, retiredLists() + HOT_LISTS).mapToObj(n -> "list:" + n);
+    var quiet = LongStream.range(0, quietLists.get()).mapToObj(n -> "quiet:" + n);
+    return Stream.concat(hot, quiet).toList();
+  }
+
+  List<String> ids() {
+    return LongStream.range(0, ids.get()).mapToObj(Names::id).toList();
+  }
+
+  private long retiredLists() {
+    return elements.get() / ELEMENTS_PER_LIST;
+  }
+}

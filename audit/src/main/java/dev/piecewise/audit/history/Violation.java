@@ -1,0 +1,34 @@
+package dev.piecewise.audit.history;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+
+/** A broken promise, and the few exchanges that show it. */
+public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
+  public enum Kind {
+    /** An error, or a shape, that the command never answers with. */
+    WRONG_REPLY,
+    /** A read shows an element that nobody sent, or shows one twice. */
+    INVENTED_WRITE,
+    /** Something took effect although it was refused, aborted or declined. */
+    REFUSED_WRITE,
+    /** Two replies disagree about the order of one list. */
+    FORKED_LIST,
+    /** A transaction missed its own earlier write, or saw its own later one. */
+    OWN_WRITE,
+    /** No one order fits: a lost write, a stale read, half a transaction, write skew and so on. */
+    CYCLE,
+    /** A decline or a null {@code EXEC} that nothing can have caused. */
+    UNJUSTIFIED,
+    /** An id with two outcomes or two meanings, or whose outcome was forgotten. */
+    UNSTEADY_ID,
+    /** A snapshot with the wrong total, or a balance that its transfers cannot explain. */
+    WRONG_MONEY
+  }
+
+  @Override
+  public String toString() {
+    return kind + ": " + sentence + evidence.stream().map(e -> "\n    " + e).collect(joining());
+  }
+}

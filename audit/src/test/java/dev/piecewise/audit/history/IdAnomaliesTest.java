@@ -1,0 +1,83 @@
+package dev.piecewise.audit.history;
+
+import static dev.piecewise.audit.history.HandMade.isAllowed;
+import static dev.piecewise.audit.history.HandMade.shows;
+import static dev.piecewise.audit.history.Violation.Kind.CYCLE;
+import static dev.piecewise.audit.history.Violation.Kind.REFUSED_WRITE;
+import static dev.piecewise.audit.history.Violation.Kind.UNSTEADY_ID;
+
+import org.junit.jupiter.api.Test;
+
+/** An id has at most one outcome, for good, whichever node is asked. */
+class IdAnomaliesTest {
+  @Test
+  void anOutcomeMayComeLate() {
+    isAllowed(
+        """
+        1 1-2 TXN t SET x a, = -INDOUBT
+        2 3-4 TXN.STATUS t = +UNKNOWN
+        2 5-6 TXN t SET x a, = -TRYAGAIN
+        2 7-8 TXN.STATUS t = +COMMITTED
+        2 9-10 TXN t SET x b, = -IDREUSED
+        2 11-12 GET x = a,
+        """);
+  }
+
+  @Test
+  void twoNodesDecideDifferently() {
+    shows(
+        UNSTEADY_ID,
+        """
+        1 1-8 TXN t IFABSENT x SET x a, = +COMMITTED
+        2 1-9 TXN.STATUS t = +DECLINED 0
+        """);
+  }
+
+  @Test
+  void anOutcomeIsForgotten() {
+    shows(
+        UNSTEADY_ID,
+        """
+        1 1-2 TXN t SET x a, = +COMMITTED
+        2 3-4 TXN.STATUS t = +UNKNOWN
+        """);
+  }
+
+  @Test
+  void anIdIsUsedForSomethingElse() {
+    shows(
+        UNSTEADY_ID,
+        """
+        1 1-2 TXN t SET x a, = +COMMITTED
+        2 3-4 TXN t SET x b, = +COMMITTED
+        """);
+  }
+
+  @Test
+  void aRefusedRequestHasAnOutcome() {
+    shows(
+        REFUSED_WRITE,
+        """
+        1 1-2 TXN t SET x a, = -TRYAGAIN
+        2 3-4 TXN.STATUS t = +COMMITTED
+        """);
+  }
+
+  @Test
+  void theOutcomeAndTheDataDisagree() {
+    shows(
+        CYCLE,
+        """
+        1 1-2 TXN t SET x a, = ?
+        2 3-4 TXN.STATUS t = +COMMITTED
+        2 5-6 GET x = nil
+        """);
+    shows(
+        CYCLE,
+        """
+        1 1-2 TXN t SET x a, = ?
+        2 3-4 GET x = a,
+        2 5-6 TXN.STATUS t = +UNKNOWN
+        """);
+  }
+}
