@@ -38,7 +38,22 @@ not wake up suspecting everyone.
 22%, the network 21%, the log's writer 12%. Across them, system calls are 37%. CPU for each commit fell from 1,820 µs at that rate to 1,190 µs at
 5,000/s, as batches grew.
 
-**Tried, and not kept: pacing.** If a lane rested until 0.5 ms after its last turn, and the log until 1 ms after its last sync, there would be
-fewer wake-ups. Three clusters side by side at 1,500/s used 2,622 µs a commit unpaced, 2,561 with the storage thread and log paced, and 2,348 with all
-paced. But the load average was 67 and all three were behind, so that is no evidence of a gain, while the cost is certain: a commit crosses threads
-about twenty times. It deserves another try on a quiet machine.
+**Tried, and not kept: pacing.** If every thread rested for a moment after each turn, there would be fewer wake-ups and larger batches. On one warm cluster of
+12 nodes and 256 shards, at 4,000 transfers/s and Zipf 0.99, with other work on the machine, in 10 s runs in this order:
+
+| Least time between turns (syncs) | CPU for each commit | p50 | p99 |
+|---|---|---|---|
+| 0.5 ms (1 ms) | 2,720 µs | 22.7 ms | 86 ms |
+| None | 3,184 µs | 14.2 ms | 94 ms |
+| 1 ms (1 ms) | 2,090 µs | 45.0 ms | 131 ms |
+| None | 3,574 µs | 6.7 ms | 36 ms |
+| 0.5 ms (1 ms) | 2,528 µs | 22.7 ms | 64 ms |
+
+A fifth or so less CPU for twice or three times the wait. I had counted twenty crossings between threads in a commit, and expected it to cost 5 ms. A saturated thread batches anyway, so pacing
+saves CPU only when there is CPU to spare. Fewer crossings would be the better cure: above all, a leader's writes pass through its table's thread on the way to the log and again on the way back.
+
+**Undecided: huge pages for the heap.** Twice, three small clusters ran side by side on an overloaded machine. Both times the one without `-XX:+UseTransparentHugePages` fell seconds behind
+and the two with it did not. But the remote-message benchmark was no faster with it (4.2 and 4.8 µs, against 3.6 and 4.3), so the flag is not set. It is the first thing to try on a quiet machine.
+
+**Not shown.** 40,000 transfers/s on 32 cores allows under 800 µs a commit, and the best seen was 1,190. With 12 to 15 cores to itself, the 12-node cluster held 4,000/s and fell behind for good at
+8,000/s: once waits pass the resend timeouts, resends and refusals make more work than the requests did.
