@@ -21,6 +21,11 @@ final class DeepChecks {
 
   private static final Group THREE = Group.ofThree(new Demand(5, 3, 3));
 
+  /** A client that is slow to take commands, so that a new leader has to wait for it. */
+  private static final Group PACED =
+      Group.ofThree(new Demand(5, 3, 3).atPace(1))
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1)));
+
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final Group UNBATCHED =
       Group.ofThree(new Demand(6, 4, 0).atPace(2))
@@ -76,10 +81,10 @@ final class DeepChecks {
             .search(Search.deep(STORMY, 300, 150)),
         stormy(THREE.progress("deep", Crash.values()))
             .reachesMark("snapshot installed", "leader cut off")
-            .search(onceFounded(STORMY, 3_000, 300)),
+            .search(onceFounded(STORMY, 20_000, 300)),
         stormy(BUSY.progress("busy", RESTARTS)).search(onceFounded(STORMY, 300, 800)),
-        moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 1_500, 500)),
-        stormy(THREE.refinement("deep", RESTARTS))
+        moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
+        stormy(PACED.refinement("deep", RESTARTS))
             .reaches("two reigns at once", States::hasTwoReigns)
             .reachesMark("snapshot installed")
             .search(onceFounded(STORMY, 2_000, 400)),
