@@ -38,7 +38,8 @@ verdict on 14. The misses taught more than the hits:
   for a new one. They now restart with each reign, and the leader asserts that it is echoed only what it sent.
 - **Three members are too forgiving** for a leader that removes itself, so one check has two.
 
-Runs are those of the check that failed first, with seed 1. No check took more than 9 s to fail.
+Runs are those of the check that failed first, with seed 1; seven rows predate the last small changes to the protocol.
+No check took more than 9 s to fail.
 
 | Planted | Found by | After |
 |---|---|---|
