@@ -103,6 +103,28 @@ class BeyondRedisTest {
   }
 
   @Test
+  void thousandsOfAppendsToALargeValueNeitherStallNorKillItsLeader() throws IOException {
+    assertThat(client.call("SET", "growing", "v".repeat(1_000_000))).isEqualTo(OK);
+    assertThat(execRepeated(8_000, "APPEND growing v", "GET growing"))
+        .startsWith("-EXECABORT ")
+        .contains("too large");
+    assertThat(execRepeated(8_000, "APPEND growing v", "STRLEN growing")).endsWith(":1008000\r\n");
+  }
+
+  private static String execRepeated(int times, String... commands) throws IOException {
+    List<List<String>> queued =
+        IntStream.range(0, times * commands.length)
+            .mapToObj(index -> words(commands[index % commands.length]))
+            .toList();
+    client.call("MULTI");
+    client.send(queued);
+    for (int index = 0; index < queued.size(); index++) {
+      assertThat(client.reply()).isEqualTo("+QUEUED\r\n");
+    }
+    return client.call("EXEC");
+  }
+
+  @Test
   void flushAllIsRefusedUnlessAllowed() throws IOException {
     assertThat(client.call("FLUSHALL")).startsWith("-ERR ").contains("--allow-flush");
   }

@@ -5,10 +5,10 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Failure;
+import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
@@ -97,7 +97,7 @@ final class Ballot implements Round {
     for (int index = 0; index < yes.results().size() && tooLarge == null; index++) {
       if (yes.results().get(index) instanceof Result.Value(Optional<Bytes> value)) {
         readBytes += value.orElse(Bytes.EMPTY).length();
-        if (readBytes > Judge.MAX_READ_BYTES) {
+        if (readBytes > Meaning.MAX_READ_BYTES) {
           tooLarge = new Vote.Declined(split.indexOf(part, index), Failure.TOO_LONG);
         }
       }

@@ -2,16 +2,17 @@ package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /** What operations do, as pure functions. */
 public final class Meaning {
   public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** The most that the values read by one list of operations may add up to. */
+  public static final int MAX_READ_BYTES = 8 << 20;
 
   private Meaning() {}
 
@@ -34,23 +35,25 @@ public final class Meaning {
   /** Runs operations in order, each seeing the writes of those before it. */
   public static Run run(List<? extends Op> ops, Function<Bytes, Cell> store) {
     var results = new ArrayList<Result>(ops.size());
-    var writes = new TreeMap<Bytes, Cell>();
+    var scratch = new Scratch(store);
+    long readBytes = 0;
     for (Op op : ops) {
-      Cell written = writes.get(op.key());
-      Cell before = written == null ? store.apply(op.key()) : written;
-      switch (apply(op, before)) {
+      switch (scratch.apply(op)) {
         case Failed(Failure why) -> {
           return new FailedAt(results.size(), why);
         }
-        case Held(Cell after, Result result) -> {
-          results.add(result);
-          if (after.version() != before.version()) {
-            writes.put(op.key(), after);
+        case Held(_, Result result) -> {
+          // Counted as they come, since reads between appends each keep a copy of their own.
+          readBytes +=
+              result instanceof Result.Value(var value) ? value.orElse(Bytes.EMPTY).length() : 0;
+          if (readBytes > MAX_READ_BYTES) {
+            return new FailedAt(results.size(), Failure.TOO_LONG);
           }
+          results.add(result);
         }
       }
     }
-    return new AllHeld(List.copyOf(results), Collections.unmodifiableSortedMap(writes));
+    return new AllHeld(List.copyOf(results), scratch.finish());
   }
 
   public static Step apply(Op op, Cell cell) {

@@ -24,10 +24,7 @@ import java.util.function.Function;
  * @param expiredBelowMillis above the deadline of every outcome that has been forgotten
  */
 public record Judge(long generation, int generationsKept, long expiredBelowMillis) {
-  /** The most that the values read by one part may add up to. */
-  public static final int MAX_READ_BYTES = 8 << 20;
-
-  /** The same for the values written, which appends can make far larger than the request. */
+  /** The most that one part may write. Appends can make that far larger than the request. */
   public static final int MAX_WRITTEN_BYTES = 16 << 20;
 
   private static final int WRITE_COUNT_BITS = 40;
@@ -110,13 +107,6 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
 
   private static Vote unlessTooLarge(Meaning.AllHeld held) {
     List<Result> results = held.results();
-    long read = 0;
-    for (int index = 0; index < results.size(); index++) {
-      read += results.get(index) instanceof Result.Value found ? length(found.value()) : 0;
-      if (read > MAX_READ_BYTES) {
-        return new Vote.Declined(index, Failure.TOO_LONG);
-      }
-    }
     long written = 0;
     for (Cell cell : held.writes().values()) {
       written += length(cell.value());

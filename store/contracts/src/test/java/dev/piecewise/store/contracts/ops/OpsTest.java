@@ -3,7 +3,11 @@ package dev.piecewise.store.contracts.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class OpsTest {
@@ -36,6 +40,53 @@ class OpsTest {
         .isEqualTo(new Meaning.FailedAt(1, Failure.OVERFLOW));
     assertThat(run(new Op.Append(KEY, KEY), new Op.Add(KEY, 1)))
         .isEqualTo(new Meaning.FailedAt(1, Failure.NOT_AN_INTEGER));
+  }
+
+  @Test
+  void aListDoesWhatItsOperationsDoOneByOne() {
+    Bytes one = Bytes.of("1");
+    List<Op> any =
+        List.of(
+            new Op.Append(KEY, one),
+            new Op.Append(KEY, one),
+            new Op.Append(KEY, Bytes.EMPTY),
+            new Op.Get(KEY),
+            new Op.Length(KEY),
+            new Op.Exists(KEY),
+            new Op.Version(KEY),
+            new Op.Set(KEY, one),
+            new Op.SetIfAbsent(KEY, one),
+            new Op.SetIfPresent(KEY, one),
+            new Op.Delete(KEY),
+            new Op.Increment(KEY, 1),
+            new Op.Add(KEY, 1),
+            new Op.IfEquals(KEY, Bytes.of("11")),
+            new Op.IfPresent(KEY),
+            new Op.IfAbsent(KEY),
+            new Op.IfVersion(KEY, 2));
+    var random = new Random(1);
+    for (int trial = 0; trial < 20_000; trial++) {
+      List<Op> ops = random.ints(6, 0, any.size()).mapToObj(any::get).toList();
+      assertThat(Meaning.run(ops, _ -> Cell.ABSENT)).as("%s", ops).isEqualTo(oneByOne(ops));
+    }
+  }
+
+  private static Meaning.Run oneByOne(List<Op> ops) {
+    Cell cell = Cell.ABSENT;
+    var results = new ArrayList<Result>();
+    for (Op op : ops) {
+      switch (Meaning.apply(op, cell)) {
+        case Meaning.Failed(Failure why) -> {
+          return new Meaning.FailedAt(results.size(), why);
+        }
+        case Meaning.Held(Cell after, Result result) -> {
+          cell = after;
+          results.add(result);
+        }
+      }
+    }
+    return new Meaning.AllHeld(
+        results, new TreeMap<>(cell.equals(Cell.ABSENT) ? Map.of() : Map.of(KEY, cell)));
   }
 
   @Test
