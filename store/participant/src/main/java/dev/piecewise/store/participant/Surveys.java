@@ -20,11 +20,20 @@ final class Surveys {
   /** Surveys are rare and heavy, so they have a small bound of their own. */
   private static final int MOST_AT_ONCE = 64;
 
+  // A page brings its values along, and each may be a megabyte. So the table is asked for one page
+  // at a time, and for a long one only after a light one.
+  private static final int SHORT_PAGE_ROWS = 32;
+  private static final int LIGHT_PAGE_BYTES = 1 << 20;
+
   private final Desk desk;
   private final Decisions decisions;
   private final int pageRows;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private final Deque<Page> scanning = new ArrayDeque<>();
+
+  /** Null unless the table is being asked. */
+  private Page scanning;
+
+  private int nextPageRows;
 
   private record Page(Shard.Scan scan, int rows) {}
 
@@ -42,10 +51,11 @@ final class Surveys {
     this.desk = desk;
     this.decisions = decisions;
     this.pageRows = pageRows;
+    nextPageRows = Math.min(pageRows, SHORT_PAGE_ROWS);
   }
 
   boolean hasRoom() {
-    return waiting.size() + scanning.size() < MOST_AT_ONCE;
+    return waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE;
   }
 
   /** Takes a scan or a count. */
@@ -57,10 +67,10 @@ final class Surveys {
 
   /** Starts those that need wait no longer. None is ready before an earlier one. */
   void advance(Context context) {
-    while (!waiting.isEmpty() && isReady(waiting.getFirst())) {
+    while (scanning == null && !waiting.isEmpty() && isReady(waiting.getFirst())) {
       Shard.Request request = waiting.removeFirst().request;
       if (request instanceof Shard.Scan scan) {
-        ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
+        ask(new Page(scan, Math.clamp(scan.limit(), 1, nextPageRows)), context);
       } else if (request instanceof Shard.Count(Attempt attempt, var client)) {
         desk.outbox.sendOnceConfirmed(client, new Shard.Counted(attempt, desk.keyspace.keys()));
       }
@@ -69,7 +79,10 @@ final class Surveys {
 
   /** The row after the page, if there is one, says where the next page begins. */
   void scanned(List<Disk.Row> rows, Context context) {
-    Page page = scanning.removeFirst();
+    Page page = scanning;
+    scanning = null;
+    long bytes = rows.stream().mapToLong(row -> ((Stored) row.value()).approximateBytes()).sum();
+    nextPageRows = bytes < LIGHT_PAGE_BYTES ? pageRows : Math.min(pageRows, SHORT_PAGE_ROWS);
     Shard.Scan scan = page.scan();
     long next = rows.size() > page.rows() ? Cursors.of(keyIn(rows.getLast())) : endOf(scan);
     if (next == scan.cursor()) {
@@ -95,7 +108,7 @@ final class Surveys {
 
   /** The table shows only committed writes, so it is asked once they all are. */
   private void ask(Page page, Context context) {
-    scanning.add(page);
+    scanning = page;
     Bytes from = RowKeys.dataFrom(page.scan().cursor());
     Bytes to = RowKeys.dataFrom(endOf(page.scan()));
     desk.outbox.sendOnceDurable(

@@ -80,8 +80,12 @@ final class SimulatedStore implements Machine<Object> {
     return run(Part.of(ops));
   }
 
-  Shard.Keys scan(long cursor, int limit) {
+  void beginScan(long cursor, int limit) {
     send(0, new Shard.Scan(nextAttempt(), cursor, limit, SELF));
+  }
+
+  Shard.Keys scan(long cursor, int limit) {
+    beginScan(cursor, limit);
     simulation.runFor(Duration.ofMillis(10));
     return (Shard.Keys) otherReplies.removeLast();
   }

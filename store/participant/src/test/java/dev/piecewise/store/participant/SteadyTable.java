@@ -18,6 +18,8 @@ final class SteadyTable implements Machine<Object> {
 
   final NavigableMap<Bytes, Object> rows;
   long writes;
+  int mostRowsBeingScanned;
+  private int rowsBeingScanned;
 
   SteadyTable(Map<Bytes, ?> rows) {
     this.rows = new TreeMap<>(rows);
@@ -36,8 +38,12 @@ final class SteadyTable implements Machine<Object> {
       case Table.Read read ->
           answer(read, read.keys().stream().filter(rows::containsKey).toList(), context);
       case Table.Scan scan -> {
-        var keys = rows.subMap(scan.from(), scan.to()).keySet();
-        answer(scan, keys.stream().limit(scan.limit()).toList(), context);
+        var keys =
+            rows.subMap(scan.from(), scan.to()).keySet().stream().limit(scan.limit()).toList();
+        rowsBeingScanned += keys.size();
+        mostRowsBeingScanned = Math.max(mostRowsBeingScanned, rowsBeingScanned);
+        context.soon(keys.size());
+        answer(scan, keys, context);
       }
       default -> throw new IllegalArgumentException(request.toString());
     }
@@ -49,6 +55,8 @@ final class SteadyTable implements Machine<Object> {
       writes++;
       write.changes().forEach(this::apply);
       reply(new Table.Written(1, write.number()), context);
+    } else if (request instanceof Integer scanned) {
+      rowsBeingScanned -= scanned;
     } else {
       reply(new Table.Confirmed(1, ((Table.Confirm) request).number()), context);
     }
