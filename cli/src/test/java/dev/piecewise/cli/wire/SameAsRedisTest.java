@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends the same commands to a cluster and to Redis, and compares the replies byte for byte. */
 class SameAsRedisTest {
-  private static final int EPISODES = Integer.getInteger("episodes", 50);
+  private static final int EPISODES = Integer.getInteger("episodes", 150);
   private static final int PIPELINES_EACH = 20;
   private static final Set<String> NOT_IN_MULTI = Set.of("DBSIZE", "FLUSHALL", "SCAN");
   private static final List<String> READ_ALL =

@@ -44,6 +44,15 @@ final class DeepChecks {
         refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 100)
             .reaches("everything is answered", DeepChecks::isAnswered),
         declined(),
+        refinement("contention-at-length", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 1_000)
+            .reachesMark("wounded a younger holder", "forgot votes")
+            .onRequest(),
+        refinement("bank-at-length", Cluster.of(TIGHT, 2, 1, 1), Workloads.BANK, 1_000)
+            .reachesMark("recovered an undecided attempt")
+            .onRequest(),
+        refinement("surveys-at-length", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 1_000)
+            .reaches("everything is answered", DeepChecks::isAnswered)
+            .onRequest(),
         agingRefinement().onRequest(),
         coordinatorsDie(),
         coordinatorsPersist());

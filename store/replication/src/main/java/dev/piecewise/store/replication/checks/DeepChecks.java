@@ -60,6 +60,7 @@ final class DeepChecks {
             .search(Search.deep(STORMY, 4_000, 600)),
         UNBATCHED
             .safety("duelling-leaders")
+            .reaches("two reigns at once", States::hasTwoReigns)
             .reachesMark("entries overwritten")
             .search(onceFounded(STORMY.crashes(0).damagedDisks(0), 4_000, 400)),
         UNBATCHED
@@ -87,8 +88,8 @@ final class DeepChecks {
         stormy(PACED.refinement("deep", RESTARTS))
             .reaches("two reigns at once", States::hasTwoReigns)
             .reachesMark("snapshot installed")
-            .search(onceFounded(STORMY, 2_000, 400)),
-        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 300, 600)));
+            .search(onceFounded(STORMY, 3_000, 400)),
+        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
   }
 
   private static Check moving(Check check) {

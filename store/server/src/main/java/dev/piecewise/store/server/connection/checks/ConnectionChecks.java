@@ -45,11 +45,9 @@ public final class ConnectionChecks implements Suite {
           Habits.of(3, 3, "SET a x", "INCR a", "INCR b", "GET b", "PING"),
           Habits.of(1, 1, "MGET a b", "SET a 1", "MSET a 1 b x"));
 
-  private static final List<Habits> CONTROL_WORDS =
-      List.of(
-          Habits.of(
-              7, 1, "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"),
-          Habits.of(0, 0));
+  private static final String[] CONTROL_WORDS = {
+    "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"
+  };
 
   private static final List<Habits> WATCHES =
       List.of(
@@ -137,7 +135,10 @@ public final class ConnectionChecks implements Suite {
                 "slow batch",
                 "reply ERR",
                 "reply INDOUBT"),
-        refinement("multi", CONTROL_WORDS, small)
+        refinement("multi", List.of(Habits.of(7, 1, CONTROL_WORDS), Habits.of(0, 0)), small)
+            .reachesMark("reply EXECABORT", "reply array", "reply touched"),
+        refinement(
+                "multi.pipelined", List.of(Habits.of(5, 2, CONTROL_WORDS), Habits.of(0, 0)), small)
             .reachesMark("reply EXECABORT", "reply array", "reply touched"),
         refinement("watch", WATCHES, small)
             .reachesMark("reply touched", "reply array", "reply TRYAGAIN"),
@@ -147,7 +148,7 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("reply COMMITTED", "reply DECLINED 0", "reply IDREUSED", "reply UNKNOWN"),
         refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
             .reaches("a crash", view -> view.crashes() == 1),
-        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 400, 200))
+        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))
             .reachesMark("reply touched", "went on after a decline", "reply DECLINED 0"),
         // Each write in doubt multiplies the model's states, so the two causes are tried apart.
         refinement("deep.refusals", MIXED, Search.deep(LARGE.crashes(0).mishaps(2), 128, 100))
