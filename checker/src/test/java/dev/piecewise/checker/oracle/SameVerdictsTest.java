@@ -15,6 +15,7 @@ import dev.piecewise.checker.oracle.systems.Snapshot;
 import dev.piecewise.checker.oracle.systems.Weather;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SameVerdictsTest {
   private static final String HOLDS = "holds";
   private static final String MANY_STATES = "many states";
+  private static final String BEYOND = "stuck only beyond the bounds";
   private static final String MISSED = ", missed by sampling";
   private static final Set<Violation.Kind> POSSIBLE =
       EnumSet.range(Violation.Kind.ASSERTION, Violation.Kind.PROGRESS);
@@ -68,10 +70,11 @@ class SameVerdictsTest {
                   !calmed.equals(scenario.weather())
                       && !Enumerator.judge(scenario).fails()
                       && Enumerator.judge(scenario.in(calmed)).fails();
-              return beyond ? "stuck only beyond the bounds" : compare(seed, scenario);
+              return beyond ? BEYOND : compare(seed, scenario);
             });
 
     assertThat(trials.count(HOLDS)).isGreaterThan(150);
+    assertThat(trials.count(BEYOND)).isLessThan(10);
     assertThat(trials.count("PROGRESS")).isGreaterThan(300);
   }
 
@@ -92,7 +95,8 @@ class SameVerdictsTest {
   }
 
   private String compareStates(long seed, Scenario scenario) {
-    Set<Snapshot> expected = Enumerator.judge(scenario).reached();
+    Enumerator.Finding finding = Enumerator.judge(scenario);
+    Set<Snapshot> expected = finding.reached();
     Check exhaustive = Translation.exhaustive(scenario);
     assertThat(reached(scenario, exhaustive, options(seed).reductions(false)))
         .as("unreduced states of %s", scenario)
@@ -101,11 +105,11 @@ class SameVerdictsTest {
         .as("states of %s", scenario)
         .isEqualTo(expected);
     // A random run learns that a step exceeds a bound only by taking it.
-    if (!scenario.weather().refusesSteps()) {
-      assertThat(reached(scenario, Translation.deep(scenario), options(seed)))
-          .as("sampled states of %s", scenario)
-          .isSubsetOf(expected);
-    }
+    var seeable = new HashSet<>(expected);
+    seeable.addAll(finding.justBeyond());
+    assertThat(reached(scenario, Translation.deep(scenario), options(seed)))
+        .as("sampled states of %s", scenario)
+        .isSubsetOf(seeable);
     return expected.size() > 5 ? MANY_STATES : "few states";
   }
 

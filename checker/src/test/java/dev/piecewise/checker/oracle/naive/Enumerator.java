@@ -31,8 +31,11 @@ public final class Enumerator {
    * What was found.
    *
    * @param reached if nothing failed, every combination of the fronts' states that occurs
+   * @param justBeyond the same after the steps that a bound on messages refuses
    */
-  public record Finding(boolean fails, Set<Snapshot> reached) {}
+  public record Finding(boolean fails, Set<Snapshot> reached, Set<Snapshot> justBeyond) {
+    private static final Finding FAILURE = new Finding(true, Set.of(), Set.of());
+  }
 
   private final Scenario scenario;
   private final Weather weather;
@@ -64,13 +67,14 @@ public final class Enumerator {
             cast.boot(), Spent.NOTHING, 0, explainer.map(Explainer::atBoot).orElse(Set.of()));
     var seen = new HashSet<>(Set.of(first));
     var open = new ArrayDeque<>(seen);
+    var justBeyond = new HashSet<Snapshot>();
     while (!open.isEmpty()) {
       TooBig.above(MOST_POSITIONS, seen.size());
       Position position = open.remove();
       if (isForbidden(position.world())
           || (explainer.isPresent() && position.explanations().isEmpty())
           || isStuck(position.world())) {
-        return new Finding(true, Set.of());
+        return Finding.FAILURE;
       }
       for (Step step :
           new Moves(cast, weather, _ -> true, crashesAt(position)).from(position.world())) {
@@ -84,9 +88,13 @@ public final class Enumerator {
         if (step.broken()
             || scenario.watch().filter(watch -> watch.isBroken(watched)).isPresent()
             || (explainer.isPresent() && explanations.isEmpty())) {
-          return new Finding(true, Set.of());
+          return Finding.FAILURE;
         }
-        for (World world : withinBounds(step.after())) {
+        List<World> worlds = withinBounds(step.after());
+        if (worlds.isEmpty()) {
+          justBeyond.add(snapshot(step.after()));
+        }
+        for (World world : worlds) {
           var next = new Position(world, spent, watched, explanations);
           if (seen.add(next)) {
             open.add(next);
@@ -95,7 +103,9 @@ public final class Enumerator {
       }
     }
     return new Finding(
-        false, seen.stream().map(each -> snapshot(each.world())).collect(Collectors.toSet()));
+        false,
+        seen.stream().map(each -> snapshot(each.world())).collect(Collectors.toSet()),
+        justBeyond);
   }
 
   private List<Crashed> crashesAt(Position position) {

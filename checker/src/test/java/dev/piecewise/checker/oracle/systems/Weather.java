@@ -80,11 +80,6 @@ public record Weather(
         UNLIMITED);
   }
 
-  /** Whether a step can be refused for the messages that it leaves waiting. */
-  public boolean refusesSteps() {
-    return queued != UNLIMITED || (inFlight != UNLIMITED && network != Network.LOSSY);
-  }
-
   /** With no bound but that on crashes, which is what a plan's claim needs. */
   public Weather unrationed() {
     return new Weather(

@@ -34,6 +34,7 @@ final class DeepChecks {
     return List.of(
         bank(),
         poverty(),
+        povertyInAStorm(),
         rivals(),
         longLived(),
         refinement("contention", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 200)
@@ -74,6 +75,14 @@ final class DeepChecks {
                 .allReal("participant.safety.poverty", Workloads.POVERTY, PATIENT))
         .reachesMark("wounded a younger holder", "refused as busy")
         .search(Search.deep(STORMY.timers(6).mishaps(2), 5_000, 300));
+  }
+
+  private static Check povertyInAStorm() {
+    return keepingBooks(
+            Cluster.of(TIGHT, 2, 1)
+                .allReal("participant.safety.poverty-in-a-storm", Workloads.POVERTY, THOROUGH))
+        .reachesMark("wounded a younger holder", "refused as busy")
+        .search(Search.deep(STORMY, 2_000, 400));
   }
 
   /**
