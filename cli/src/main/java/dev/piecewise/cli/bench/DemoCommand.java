@@ -31,8 +31,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final int SHARDS = 16;
   private static final int ACCOUNTS = 10_000;
-  private static final int TRANSFERS_PER_SECOND = 500;
-  private static final Duration ACT = Duration.ofSeconds(3);
+  private static final int TRANSFERS_PER_SECOND = 200;
+  private static final Duration BEFORE_THE_KILL = Duration.ofSeconds(6);
+  private static final Duration AFTER_THE_KILL = Duration.ofSeconds(3);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Spec private CommandSpec spec;
@@ -61,12 +62,13 @@ public final class DemoCommand implements Callable<Integer> {
     ledger.openAccounts();
     int victim;
     Figures figures;
-    var traffic = new Traffic(TRANSFERS_PER_SECOND, ACT, PATIENCE.multipliedBy(2), 1, 4);
+    var traffic =
+        new Traffic(TRANSFERS_PER_SECOND, BEFORE_THE_KILL, PATIENCE.multipliedBy(2), 1, 4);
     try (Load load = ledger.offer(traffic)) {
       load.awaitWarmUp();
       victim = killLeaderOfHottestAccount(cluster, ledger);
       long before = ledger.acknowledged();
-      Thread.sleep(ACT);
+      Thread.sleep(AFTER_THE_KILL);
       figures = load.stop();
       out()
           .printf(
