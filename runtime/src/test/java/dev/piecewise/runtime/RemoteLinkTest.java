@@ -13,7 +13,9 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +138,26 @@ class RemoteLinkTest {
         here.send(THERE, mebibyte);
       }
       await(() -> here.marks().getOrDefault("runtime: frames dropped for a slow peer", 0L) == 36);
+    }
+  }
+
+  @Test
+  void oneTurnCannotHoardEither() throws Exception {
+    try (var _ = listenAsNodeOne()) {
+      Node here = startPatient(HERE);
+      Bytes mebibyte = Bytes.wrap(new byte[1 << 20]);
+      var laterInTheTurn = new CompletableFuture<Map<String, Long>>();
+      tell(
+          here,
+          HERE,
+          context -> {
+            for (int i = 0; i < 100; i++) {
+              context.send(THERE, mebibyte);
+            }
+            context.soon((Puppet.Order) _ -> laterInTheTurn.complete(here.marks()));
+          });
+      assertThat(laterInTheTurn.get())
+          .containsEntry("runtime: frames dropped for a slow peer", 36L);
     }
   }
 

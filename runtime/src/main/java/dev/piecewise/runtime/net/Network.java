@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
 public final class Network implements AutoCloseable {
+  static final String DROPPED_FOR_SLOW_PEER = "runtime: frames dropped for a slow peer";
+
   private static final Logger log = LoggerFactory.getLogger(Network.class);
   private static final Duration TICK = Duration.ofMillis(25);
 
@@ -152,7 +154,7 @@ public final class Network implements AutoCloseable {
         admitted.add(parcel);
       } else {
         parcel.frame().release();
-        count("runtime: frames dropped for a slow peer");
+        count(DROPPED_FOR_SLOW_PEER);
       }
     }
     Runnable send = guarded(() -> send(admitted));

@@ -12,6 +12,9 @@ import java.util.List;
 public final class Outbox {
   private static final int USUAL_FRAME_BYTES = 2048;
 
+  /** A peer's limit counts only what is flushed, and one turn can send a large value many times. */
+  private static final int MOST_GATHERED_BYTES = 4 << 20;
+
   /** A frame on its way to a peer. */
   record Parcel(Peer peer, ByteBuf frame) {}
 
@@ -19,6 +22,7 @@ public final class Outbox {
   private final Encoder encoder;
   private final IntObjectMap<Parcel> open = new IntObjectHashMap<>();
   private List<Parcel> parcels = new ArrayList<>();
+  private long gatheredBytes;
 
   Outbox(Network network, Encoder encoder) {
     this.network = network;
@@ -26,16 +30,29 @@ public final class Outbox {
   }
 
   public void add(Envelope envelope) {
-    int length = encoder.encode(envelope);
     int node = envelope.to().node();
     Parcel parcel = open.get(node);
-    if (parcel == null || parcel.frame().writerIndex() >= Frames.FULL_BYTES) {
+    boolean needsFrame = parcel == null || parcel.frame().writerIndex() >= Frames.FULL_BYTES;
+    if (needsFrame && !hasRoomFor(node)) {
+      network.count(Network.DROPPED_FOR_SLOW_PEER);
+      return;
+    }
+    int length = encoder.encode(envelope);
+    gatheredBytes += length;
+    if (needsFrame) {
       int room = Math.max(USUAL_FRAME_BYTES, Integer.BYTES + length);
       parcel = new Parcel(network.peer(node), Frames.begin(Frames.MESSAGES, room));
       open.put(node, parcel);
       parcels.add(parcel);
     }
     parcel.frame().writeInt(length).writeBytes(encoder.array(), 0, length);
+  }
+
+  private boolean hasRoomFor(int node) {
+    if (gatheredBytes >= MOST_GATHERED_BYTES) {
+      flush();
+    }
+    return network.peer(node).hasRoom();
   }
 
   /** Hands everything to the network thread at once. */
@@ -49,5 +66,6 @@ public final class Outbox {
     network.dispatch(parcels);
     parcels = new ArrayList<>();
     open.clear();
+    gatheredBytes = 0;
   }
 }

@@ -73,9 +73,13 @@ final class Peer {
     return suspected;
   }
 
+  boolean hasRoom() {
+    return unsentBytes.get() < MAX_UNSENT_BYTES;
+  }
+
   /** Claims room for a frame that is about to be sent. Any thread may. */
   boolean reserve(int bytes) {
-    if (unsentBytes.get() >= MAX_UNSENT_BYTES) {
+    if (!hasRoom()) {
       return false;
     }
     unsentBytes.addAndGet(bytes);
