@@ -32,6 +32,9 @@ final class ExhaustiveChecks {
           Replicas.TINY,
           new Demand(0, 0, 0).changing(List.of(List.of(1))));
 
+  /** The faults of the store's plan. A check that has them counts there, whatever its bounds. */
+  private static final Crash[] EVERY_DISK = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
+
   private static final Bounds CALM = Bounds.standard().timers(0).inFlight(2).queued(2);
   private static final Bounds ONE_CRASH = CALM.crashes(1).damagedDisks(1);
 
@@ -40,7 +43,7 @@ final class ExhaustiveChecks {
   static List<Check> all() {
     return List.of(
         changingLeader(ONE_COMMAND.safety("leader-restarts"))
-            .faults(ofFirstLeader(INTACT_DISK))
+            .faults(ofFirstLeader(EVERY_DISK))
             .search(Search.exhaustive(CALM.crashes(1))),
         changingLeader(ONE_COMMAND.safety("leader-dies"))
             .faults(ofFirstLeader(FOR_GOOD))
@@ -54,11 +57,11 @@ final class ExhaustiveChecks {
         changingLeader(ONE_COMMAND.refinement("older-disk"))
             .faults(ofFirstLeader(OLDER_DISK))
             .search(Search.exhaustive(ONE_CRASH)),
-        changingLeader(ONE_READ.refinement("false-suspicion"))
+        changingLeader(ONE_READ.refinement("false-suspicion", EVERY_DISK))
             .reaches("two reigns at once", States::hasTwoReigns)
             .search(onceFounded(CALM.timers(2).inFlight(1))),
-        changingLeader(ONE_COMMAND.refinement("any-restart", INTACT_DISK))
-            .search(onceFounded(ONE_CRASH.timers(2).inFlight(1))),
+        changingLeader(ONE_COMMAND.refinement("any-restart", EVERY_DISK))
+            .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
         changingLeader(Group.ofThree(new Demand(0, 0, 0)).progress("founding", OLDER_DISK))
             .search(Search.exhaustive(ONE_CRASH)),
         changingLeader(ONE_SNAPSHOT.progress("any-crash", Crash.values()))
@@ -80,7 +83,7 @@ final class ExhaustiveChecks {
         "there are at most two terms", view -> !States.any(view, each -> each.term() > 2));
   }
 
-  private static Faults ofFirstLeader(Crash crash) {
+  private static Faults ofFirstLeader(Crash... crash) {
     return Faults.lossy().crashing(crash).onNodes(0);
   }
 
