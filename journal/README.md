@@ -1,0 +1,16 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and what we guessed wrong. Many figures were taken
+on a busy machine, and say so. [first-version.md](first-version.md) has the ones that were not.
+
+| | |
+|---|---|
+| The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) |
+| The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) |
+| Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Its checks](replication-checks.md) |
+| The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
+| Commit | [A shard's contract](shard-contract.md) · [Hot keys](hot-keys.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) |
+| The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
+| The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [The codec](codec.md) · [Founding](founding.md) |
+| From outside | [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [An independent review](review.md) |
+| Bugs found, missed and planted | [Replication](bugs-replication.md) · [Table](bugs-table.md) · [Participant](bugs-participant.md) · [Coordinator](bugs-coordinator.md) · [Connection](bugs-connection.md) · [Runtime](bugs-runtime.md) |
