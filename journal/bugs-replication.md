@@ -28,4 +28,9 @@ waiting is exercised.
 ## Mistakes in the checks
 
 The progress checks first demanded too much, twice: service with two of three nodes gone for good, and the end of a change of
-members that names a node which is gone. Both are outside the contract, and are now named as excuses.
+members that names a node which is gone. Both are outside the contract, and are now named as excuses. An independent review found the
+excuses too wide: dead spares, a removed replica's old members, or a change that merely kept a dead member each switched the
+check off. They were narrowed, and the checks still pass.
+
+It also found a weakness, by reading, that is still there. A leader begins a change of members without asking whether the members
+that it keeps can form a quorum, so a careless request can stop a serving group. Nothing asks for changes yet.

@@ -37,4 +37,5 @@ They have found no real bug, nor did another 123 million steps with seed 2 (70 s
   four minutes. The refinement controls keep one request open for each client, and the busy workload goes to the monitor.
 - *A client may resend at once.* `whole.progress` was inconclusive. A shard with a stalled attempt answers "busy" at once, the client asked again at once, and that
   loop left room for about 30 timers in 9,000 steps, too few to resolve the attempt. The control's client now pauses on a timer before it resends, and must still get
-  every outcome.
+  every outcome. An independent review agreed that the check was wrong: it is the checker's calm schedule that holds timers back
+  while local messages are pending, and the runtime does not.

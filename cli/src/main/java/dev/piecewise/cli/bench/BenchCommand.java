@@ -42,7 +42,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Option(names = "--rate", paramLabel = "N", description = "Transfers offered each second.")
-  private int rate = 10_000;
+  private int rate = 5_000;
 
   @Option(
       names = "--time",
@@ -55,7 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--warm-up",
       paramLabel = "T",
       description = "Rising load before that, not measured.",
-      defaultValue = "30s")
+      defaultValue = "45s")
   private Duration warmUp;
 
   @Option(names = "--accounts", paramLabel = "N", description = "Accounts, all of them stored.")

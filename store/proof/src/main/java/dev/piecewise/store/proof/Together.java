@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.AnyClient;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.server.connection.checks.ConnectionChecks;
@@ -126,7 +127,10 @@ final class Together {
 
   private static Check progress() {
     return ALL_REAL
-        .check("whole.progress", ALL_REAL.store(), PatientClient.onEachNode(Tallies.commands()))
+        .check(
+            "whole.progress",
+            ALL_REAL.store(),
+            StorePieces.anyClients(COORDINATORS, Tallies.commands(), 3, true))
         .finishes("every request has its outcome, and no key is held", Together::isFinished)
         .reaches("three crashes", view -> view.crashes() >= 3)
         .search(Search.deep(STORM, 200, 2_000));
@@ -140,7 +144,7 @@ final class Together {
             .toList();
     return serving.size() == Cluster.MAP.owners().size()
         && serving.stream().allMatch(status -> status.undecided() == 0)
-        && view.all(PatientClient.class).stream().allMatch(PatientClient::isAnswered);
+        && view.all(AnyClient.class).stream().allMatch(client -> client.unanswered() == 0);
   }
 
   private static Command run(Op... ops) {

@@ -1,7 +1,9 @@
 package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A key that is being appended to. The value is put together only when something looks at it, since
@@ -9,13 +11,15 @@ import java.io.ByteArrayOutputStream;
  */
 final class Draft {
   private final Bytes head;
-  private final ByteArrayOutputStream tails = new ByteArrayOutputStream();
+  private final List<Bytes> tails = new ArrayList<>();
+  private int length;
 
   /** Right but for its value, which lacks the tails. */
   private Cell outline;
 
   Draft(Cell before) {
     head = before.value().orElse(Bytes.EMPTY);
+    length = head.length();
     outline = before;
   }
 
@@ -30,12 +34,13 @@ final class Draft {
   }
 
   void append(Bytes tail) {
-    tails.writeBytes(tail.unwrap());
+    tails.add(tail);
+    length += tail.length();
     outline = outline.holding(head);
   }
 
   int length() {
-    return head.length() + tails.size();
+    return length;
   }
 
   Cell outline() {
@@ -43,7 +48,8 @@ final class Draft {
   }
 
   Cell spelledOut() {
-    return new Cell(
-        outline.value().map(_ -> head.concat(Bytes.wrap(tails.toByteArray()))), outline.version());
+    ByteBuffer whole = ByteBuffer.allocate(length).put(head.unwrap());
+    tails.forEach(tail -> whole.put(tail.unwrap()));
+    return new Cell(outline.value().map(_ -> Bytes.wrap(whole.array())), outline.version());
   }
 }

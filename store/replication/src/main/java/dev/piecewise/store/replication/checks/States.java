@@ -39,11 +39,11 @@ final class States {
   }
 
   /**
-   * The log has done all that it was asked to, or else has an excuse: two nodes are gone for good,
-   * or one is and those that are left are not a trusted majority.
+   * The log has done all that it was asked to, or else has an excuse: nodes are gone for good, and
+   * those that are left are not a trusted majority of the members, or do not know who these are.
    */
   static boolean isSettledOrExcused(View view) {
-    return isSettled(view) || client(view).gone() > 1 || lacksQuorum(view);
+    return isSettled(view) || lacksQuorum(view) || isLost(view);
   }
 
   /** One leader has served its client, and every running member is trusted and has caught up. */
@@ -51,7 +51,9 @@ final class States {
     AnyLogClient client = client(view);
     ReplicaStatus leader =
         statuses(view).stream().filter(ReplicaStatus::leading).findFirst().orElse(null);
-    if (leader == null || !client.isServed() || leader.members().isChanging()) {
+    if (leader == null
+        || leader.members().isChanging()
+        || !client.isServed(leader.members().voters())) {
       return false;
     }
     Predicate<ReplicaStatus> caughtUp =
@@ -83,7 +85,13 @@ final class States {
                 && !members.isQuorum(
                     node -> !client.isGone(node),
                     node -> any(view, each -> each.node() == node && each.trusted()));
-    return any(view, each -> stalled.test(each.members()));
+    // A replica that was removed keeps its old members for ever, and they excuse nothing.
+    long committed = statuses(view).stream().mapToLong(ReplicaStatus::commitIndex).max().orElse(0);
+    return any(view, each -> each.lastIndex() >= committed && stalled.test(each.members()));
+  }
+
+  private static boolean isLost(View view) {
+    return client(view).gone() > 1 && !any(view, each -> !each.members().voters().isEmpty());
   }
 
   static List<ReplicaStatus> statuses(View view) {

@@ -99,11 +99,14 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   }
 
   /** Whether one client leads, and has the answer to all that it asked in its reign. */
-  public boolean isServed() {
+  public boolean isServed(List<Integer> members) {
     return leaders() == 1
         && clients.values().stream()
             .allMatch(
-                each -> each.unapplied == 0 && each.confirmed == each.asked && !awaitsChange(each));
+                each ->
+                    each.unapplied == 0
+                        && each.confirmed == each.asked
+                        && !awaitsChange(each, members));
   }
 
   @Override
@@ -165,9 +168,10 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
         });
   }
 
-  /** A change that names a node which is gone may wait for ever. */
-  private boolean awaitsChange(Client client) {
-    return client.wanted != null && client.wanted.stream().noneMatch(this::isGone);
+  /** A change that adds a node which is gone may wait for ever. */
+  private boolean awaitsChange(Client client, List<Integer> members) {
+    return client.wanted != null
+        && client.wanted.stream().noneMatch(node -> isGone(node) && !members.contains(node));
   }
 
   private void offerStart(int node, Client client, Actions actions) {
