@@ -42,3 +42,19 @@ The commuting reduction helps most where steps are unobserved and messages unbou
 saves little in refinement checks, where most steps are visible. Real protocols are far slower than this benchmark for another
 reason: their machines have many states, so remembered handlers are often missed.
 
+## Where it stands
+
+At `673f98b`, on the quiet machine, three runs of `against-spin`. Rates are millions of states a second.
+
+| | Managers | Threads | Rates | Against one thread | Bytes a state |
+|---|---|---|---|---|---|
+| Piecewise | 9 | 1 | 1.31, 1.47, 1.50 | | 28 |
+| Piecewise | 9 | 8 | 3.99, 6.05, 6.38 | 3.0, 4.1, 4.2 | 31 |
+| Piecewise | 10 | 1 | 1.14, 1.31, 1.33 | | 37 |
+| Piecewise | 10 | 8 | 7.65, 8.01, 5.51 | 6.7, 6.1, 4.1 | 32 |
+| SPIN 6.5.2 | 9 | 1 | 0.68, 0.74, 0.63 | | 53 |
+
+Eight threads give five times one only on the larger search, and there in two runs of three. With 9 managers they finish in under
+three seconds, of which about one is the JVM warming up. On a noisier host an earlier commit managed only 0.95 million on one thread
+in its worst run. The bytes are the table and the blocks; they leave out the numbered machine states, and four more for each
+state of the two newest levels.
