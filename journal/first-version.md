@@ -45,3 +45,8 @@ These come from single exploratory runs on slightly earlier commits.
   warm up, and more at some later steps.
 - **Tried, with no clear gain:** one event loop for each node, the parallel collector, and huge pages with a larger starting heap (within the
   limits at 8,000 a second, but behind at 12,000). The quick compiler alone was much worse.
+
+## Checks on this commit
+
+`./piecewise check` passed all 90 checks in 157 s on 24 threads, and `--whole` its four, while a fault test shared the machine.
+TwoPhase with 11 managers gave its 366,993,408 states in 85 s then. The check of the promises is in [promises-check.md](promises-check.md).

@@ -33,6 +33,9 @@ always one more. Exchanges are commands, with the refused ones and the reading b
 
 That is 283 faults and 4.4 million exchanges. No run failed, apart from the two below that were meant to.
 
+**Repeated after the last fix**, on `first-version` (673f98b): seed 8, three nodes, 240 s, 43 faults, 986,942 exchanges with 38,376
+`COMMITTED` replies, and no violation. The test suite's own run, with seed 1, passed on that commit too.
+
 **A flaw in the first run.** It waited for 1,000 replies for each fault, but errors counted, so faults could have passed over a cluster that
 did nothing. Since then each fault must see 200 successful `EXEC`s before the next begins. The run had passed; the change only tightens it.
 
