@@ -3,7 +3,8 @@
 Tag `first-version`, commit `673f98be7e1b`. Later versions are measured against it.
 
 **It holds about 4,900 committed transfers a second within the latency limits, for 60 seconds, in two runs of three.** The floor
-that we aim for is 40,000 for ten minutes. Every audit passed, overloaded runs included.
+that we aim for is 40,000 for ten minutes. Every audit below passed, overloaded runs included. Three earlier runs at
+30,000 a second were stopped after 40 s with no result, and so with no audit.
 
 ## Figures
 

@@ -58,3 +58,6 @@ Eight threads give five times one only on the larger search, and there in two ru
 three seconds, of which about one is the JVM warming up. On a noisier host an earlier commit managed only 0.95 million on one thread
 in its worst run. The bytes are the table and the blocks; they leave out the numbered machine states, and four more for each
 state of the two newest levels.
+
+"One thread" is not strictly one core. The first two quiet rows above pinned the whole JVM to as many cores as the search had threads;
+later runs pin nothing, so the compiler and the collector may use other cores. The final code was not measured pinned.
