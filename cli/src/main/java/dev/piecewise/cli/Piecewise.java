@@ -1,7 +1,9 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.bench.BenchCommand;
 import dev.piecewise.cli.bench.DemoCommand;
+import dev.piecewise.cli.bugs.PlantCommand;
 import dev.piecewise.cli.check.CheckCommand;
 import dev.piecewise.cli.check.ReplayCommand;
 import dev.piecewise.cli.cluster.DownCommand;
@@ -29,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       TestCommand.class,
       CheckCommand.class,
       ReplayCommand.class,
+      PlantCommand.class,
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,
@@ -61,7 +64,8 @@ public final class Piecewise {
             (failure, verb, _) ->
                 switch (failure) {
                   case Exit exit -> end(verb, exit.code(), exit.getMessage());
-                  case StartRefused _ -> end(verb, Exit.BAD_INPUT, failure.getMessage());
+                  case StartRefused _, BadPatch _ ->
+                      end(verb, Exit.BAD_INPUT, failure.getMessage());
                   case IOException _ -> end(verb, Exit.FAILED, failure + ".");
                   default -> throw failure;
                 });

@@ -1,0 +1,121 @@
+package dev.piecewise.checker.plant;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A change to the sources: a header of {@code Name: value} lines, any prose, and a unified diff as
+ * {@code git diff} writes it. Line numbers are ignored, so a bare {@code @@} starts a hunk too.
+ *
+ * <pre>
+ * Breaks: a committed entry is never overwritten
+ * Source: https://github.com/atomix/copycat/issues/265
+ * Tags: replication deep
+ *
+ * --- a/store/replication/src/main/java/.../Follower.java
+ * +++ b/store/replication/src/main/java/.../Follower.java
+ * &#64;&#64;
+ * -    log.commitUpTo(Math.min(append.commit(), verified));
+ * +    log.commitUpTo(Math.min(append.commit(), log.lastIndex()));
+ * </pre>
+ */
+public final class Patch {
+  public static final String SUFFIX = ".patch";
+  private static final Pattern FIELD = Pattern.compile("([A-Z][\\w-]*): +(.*)");
+
+  private final Path file;
+  private final Map<String, String> header = new LinkedHashMap<>();
+  private final List<Hunk> hunks = new ArrayList<>();
+
+  private Patch(Path file, List<String> lines) {
+    this.file = file;
+    lines.stream()
+        .map(FIELD::matcher)
+        .takeWhile(field -> field.matches())
+        .forEach(field -> header.put(field.group(1), field.group(2).strip()));
+    String target = null;
+    List<String> hunk = null;
+    for (String line : lines) {
+      if (line.startsWith("+++ ")) {
+        target = line.substring(4).split("\t", -1)[0].replaceFirst("^b/", "");
+      } else if (line.startsWith("--- ") || line.startsWith("diff ")) {
+        hunk = null;
+      } else if (line.startsWith("@@") && target != null) {
+        hunk = new ArrayList<>();
+        hunks.add(new Hunk(target, hunk));
+      } else if (hunk != null && (line.isEmpty() || " +-".indexOf(line.charAt(0)) >= 0)) {
+        hunk.add(line.isEmpty() ? " " : line);
+      }
+    }
+    if (hunks.isEmpty()
+        || hunks.stream()
+            .anyMatch(each -> each.lines().stream().allMatch(line -> line.startsWith(" ")))) {
+      throw new BadPatch(file + " is not a unified diff, or has a hunk that changes nothing");
+    }
+  }
+
+  public static Patch read(Path file) throws IOException {
+    return new Patch(file, Files.readAllLines(file));
+  }
+
+  /** The patches in a folder and those below it, by name. */
+  public static List<Patch> allUnder(Path folder) throws IOException {
+    var patches = new ArrayList<Patch>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(each -> each.toString().endsWith(SUFFIX)).sorted().toList()) {
+        patches.add(read(file));
+      }
+    }
+    return Collections.unmodifiableList(patches);
+  }
+
+  public Path file() {
+    return file;
+  }
+
+  /** The file's name, without its folder and suffix. */
+  public String name() {
+    return file.getFileName().toString().replaceFirst("\\.[^.]*$", "");
+  }
+
+  public Optional<String> field(String name) {
+    return Optional.ofNullable(header.get(name));
+  }
+
+  /** The words of the header's {@code Tags}. */
+  public List<String> tags() {
+    return field("Tags").map(words -> List.of(words.split("[\\s,]+"))).orElse(List.of());
+  }
+
+  /** The new text of each file that this changes. Nothing is written. */
+  public Map<Path, String> applyTo(Path root) throws IOException {
+    var texts = new LinkedHashMap<Path, String>();
+    for (Hunk hunk : hunks) {
+      Path source = root.resolve(hunk.file()).toAbsolutePath().normalize();
+      try {
+        if (!Files.isRegularFile(source)) {
+          throw new BadPatch("there is no " + hunk.file());
+        }
+        String text = texts.containsKey(source) ? texts.get(source) : Files.readString(source);
+        texts.put(source, String.join("\n", hunk.applyTo(text.lines().toList())) + "\n");
+      } catch (BadPatch stale) {
+        throw new BadPatch(name() + " no longer applies: " + stale.getMessage());
+      }
+    }
+    return texts;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

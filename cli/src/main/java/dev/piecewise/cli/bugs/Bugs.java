@@ -1,0 +1,46 @@
+package dev.piecewise.cli.bugs;
+
+import dev.piecewise.checker.plant.Overlay;
+import dev.piecewise.checker.plant.Patch;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.Piecewise;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The catalogue: every patch under {@code bugs/}. */
+public final class Bugs {
+  private Bugs() {}
+
+  /** The root of the sources, as the launcher and the build give it. */
+  public static Path root() {
+    return Path.of(System.getProperty("piecewise.root", ".")).toAbsolutePath();
+  }
+
+  public static List<Patch> all() throws IOException {
+    return Patch.allUnder(root().resolve("bugs"));
+  }
+
+  /** A bug of the catalogue, or any patch file. */
+  public static Patch named(String name) throws IOException {
+    if (Files.isRegularFile(Path.of(name))) {
+      return Patch.read(Path.of(name));
+    }
+    return all().stream()
+        .filter(patch -> patch.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new Exit(Exit.BAD_INPUT, name + " is neither a patch file nor a bug in bugs/."));
+  }
+
+  /** Compiles a bug into a folder, which must last as long as the processes that use it. */
+  public static Overlay plant(Patch patch, Path folder) throws IOException {
+    return Overlay.compile(patch, root(), folder);
+  }
+
+  /** A process that runs a verb with a bug planted. */
+  public static ProcessBuilder verb(Overlay planted, List<String> arguments) {
+    return planted.java(Piecewise.class, arguments);
+  }
+}
