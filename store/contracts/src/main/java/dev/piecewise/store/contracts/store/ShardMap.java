@@ -2,27 +2,55 @@ package dev.piecewise.store.contracts.store;
 
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Span;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /**
  * Who owns which slots, as far as the holder knows. It is only a hint: a shard refuses slots that
- * are not its own.
+ * are not its own. But it may only be stale, never early: every range in it was once true.
  *
- * @param epoch a map with a higher one is newer
- * @param ranges in order, covering every slot once; a shard may own several
+ * <p>News comes in pieces and in any order, so each piece has an epoch and the higher one wins.
+ * Slots and nodes have epochs of their own, or news of a move could hide that of a split.
+ *
+ * @param ranges in order, covering every slot once
  */
-public record ShardMap(long epoch, List<Range> ranges) {
-  /** A shard and the nodes of its replicas, with the preferred leader first. */
-  public record Owner(int shard, List<Integer> nodes) {
+public record ShardMap(List<Range> ranges) {
+  /** The epoch of everything in the map with which a cluster is founded. */
+  public static final long FOUNDING = 0;
+
+  /**
+   * A shard and the nodes of its replicas, with the preferred leader first. During a move these are
+   * the old nodes and the new.
+   *
+   * @param epoch rises whenever the shard's nodes change
+   */
+  public record Owner(int shard, List<Integer> nodes, long epoch) {
+    public Owner {
+      nodes = List.copyOf(nodes);
+    }
+
     /** The name of this shard's machines on each of its nodes. */
     public String name() {
       return Integer.toString(shard);
     }
   }
 
-  /** The slots from {@code first} to {@code last}, both included. */
-  public record Range(int first, int last, Owner owner) {}
+  /**
+   * The slots from {@code first} to {@code last}, both included.
+   *
+   * @param epoch that of the split which gave the owner its slots
+   */
+  public record Range(int first, int last, Owner owner, long epoch) {
+    public Range(Span slots, Owner owner, long epoch) {
+      this(slots.first(), slots.last(), owner, epoch);
+    }
+
+    public Span slots() {
+      return new Span(first, last);
+    }
+  }
 
   public ShardMap {
     ranges = List.copyOf(ranges);
@@ -40,9 +68,18 @@ public record ShardMap(long epoch, List<Range> ranges) {
     for (int shard = 0; shard < nodes.size(); shard++) {
       int first = shard * Slots.COUNT / nodes.size();
       int next = (shard + 1) * Slots.COUNT / nodes.size();
-      ranges.add(new Range(first, next - 1, new Owner(shard, List.copyOf(nodes.get(shard)))));
+      ranges.add(
+          new Range(first, next - 1, new Owner(shard, nodes.get(shard), FOUNDING), FOUNDING));
     }
-    return new ShardMap(1, ranges);
+    return new ShardMap(ranges);
+  }
+
+  /** The highest epoch in the map. It orders the directory's maps, which miss no news. */
+  public long epoch() {
+    return ranges.stream()
+        .mapToLong(range -> Math.max(range.epoch(), range.owner().epoch()))
+        .max()
+        .orElseThrow();
   }
 
   public Owner ownerOf(int slot) {
@@ -50,6 +87,73 @@ public record ShardMap(long epoch, List<Range> ranges) {
   }
 
   public Range rangeOf(int slot) {
+    return ranges.get(indexOf(slot));
+  }
+
+  /** Each shard once, in the order of their first slots. */
+  public List<Owner> owners() {
+    return ranges.stream().map(Range::owner).distinct().toList();
+  }
+
+  public List<Range> rangesOf(int shard) {
+    return ranges.stream().filter(range -> range.owner().shard() == shard).toList();
+  }
+
+  /** This map with the news of a split, or of a move. It is this very object if nothing is new. */
+  public ShardMap with(Range news) {
+    return knows(news) ? this : withAll(List.of(news));
+  }
+
+  /** The same for all the news in another map. */
+  public ShardMap with(ShardMap other) {
+    return withAll(other.ranges);
+  }
+
+  /** A quick answer for the common case: after a split, every request brings the same news. */
+  private boolean knows(Range news) {
+    return rangeOf(news.first()).equals(news);
+  }
+
+  private ShardMap withAll(List<Range> news) {
+    var owners = new HashMap<Integer, Owner>();
+    for (List<Range> source : List.of(ranges, news)) {
+      for (Range range : source) {
+        Owner owner = range.owner();
+        owners.merge(owner.shard(), owner, (old, next) -> next.epoch > old.epoch ? next : old);
+      }
+    }
+    var merged = new ArrayList<Range>();
+    int next = 0;
+    for (Range range : news) {
+      overlay(next, range.first() - 1, null, merged);
+      overlay(range.first(), range.last(), range, merged);
+      next = range.last() + 1;
+    }
+    overlay(next, Slots.COUNT - 1, null, merged);
+    merged.replaceAll(it -> new Range(it.slots(), owners.get(it.owner().shard()), it.epoch()));
+    if (merged.equals(ranges)) {
+      return this;
+    }
+    return new ShardMap(merged);
+  }
+
+  /**
+   * Appends who owns some slots: as here, or as in {@code news} if there is any and it is newer.
+   */
+  private void overlay(int first, int last, Range news, List<Range> merged) {
+    for (int slot = first; slot <= last; slot = merged.getLast().last() + 1) {
+      Range own = rangeOf(slot);
+      Range newest = news != null && news.epoch() > own.epoch() ? news : own;
+      boolean continues =
+          !merged.isEmpty()
+              && merged.getLast().owner().shard() == newest.owner().shard()
+              && merged.getLast().epoch() == newest.epoch();
+      int from = continues ? merged.removeLast().first() : slot;
+      merged.add(new Range(from, Math.min(own.last(), last), newest.owner(), newest.epoch()));
+    }
+  }
+
+  private int indexOf(int slot) {
     int low = 0;
     int high = ranges.size() - 1;
     while (low < high) {
@@ -60,15 +164,6 @@ public record ShardMap(long epoch, List<Range> ranges) {
         high = middle;
       }
     }
-    return ranges.get(low);
-  }
-
-  /** Each shard once, in the order of their first slots. */
-  public List<Owner> owners() {
-    return ranges.stream().map(Range::owner).distinct().toList();
-  }
-
-  public List<Range> rangesOf(int shard) {
-    return ranges.stream().filter(range -> range.owner().shard() == shard).toList();
+    return low;
   }
 }

@@ -63,10 +63,10 @@ record Scene(
     var ranges = new ArrayList<>(map.ranges());
     ShardMap.Range splitOff = ranges.removeLast();
     ShardMap.Range rest = ranges.removeLast();
-    ranges.add(new ShardMap.Range(rest.first(), splitOff.last(), rest.owner()));
-    var current = new ShardMap(map.epoch() + 1, map.ranges());
-    return new Scene(
-        workload, settings, current, new ShardMap(map.epoch(), ranges), aging, resolves);
+    ranges.add(new ShardMap.Range(rest.first(), splitOff.last(), rest.owner(), rest.epoch()));
+    var believed = new ShardMap(ranges);
+    var current = believed.with(new ShardMap.Range(splitOff.slots(), splitOff.owner(), 1));
+    return new Scene(workload, settings, current, believed, aging, resolves);
   }
 
   /** Shards ask each other for votes at most this often. */

@@ -1,0 +1,35 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Slots;
+
+/** The slots from {@code first} to {@code last}, both included. There is at least one. */
+public record Span(int first, int last) {
+  public static final Span ALL = new Span(0, Slots.COUNT - 1);
+
+  public Span {
+    Require.that(0 <= first && first <= last && last < Slots.COUNT, "a span is of real slots");
+  }
+
+  public boolean contains(int slot) {
+    return first <= slot && slot <= last;
+  }
+
+  /** Whether cutting just before this slot leaves some on either side. */
+  public boolean canSplitAt(int slot) {
+    return first < slot && slot <= last;
+  }
+
+  public Span below(int slot) {
+    return new Span(first, slot - 1);
+  }
+
+  public Span from(int slot) {
+    return new Span(slot, last);
+  }
+
+  @Override
+  public String toString() {
+    return first + "-" + last;
+  }
+}
