@@ -6,6 +6,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.disk.MemoryDisk;
+import dev.piecewise.runtime.record.Tap;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ final class Cell implements Context {
   final Lane lane;
 
   private final Services services;
+  private final Tap tap;
   private final Map<Object, Reminder> armed = new HashMap<>();
 
   /** Null until it starts, and after it stops. */
@@ -38,6 +40,7 @@ final class Cell implements Context {
     this.binding = binding;
     this.lane = lane;
     this.services = services;
+    tap = services.recorder().map(it -> it.tap(address, binding.faces())).orElse(Tap.NONE);
   }
 
   /**
@@ -49,6 +52,7 @@ final class Cell implements Context {
     if (machine == null && !stopping) {
       try {
         machine = (Machine<Object>) binding.factory().apply(address);
+        tap.starting(this::disk);
         machine.start(this);
       } catch (RuntimeException e) {
         throw failure("its start", e);
@@ -61,6 +65,7 @@ final class Cell implements Context {
   void receive(Object message) {
     if (startIfNew()) {
       try {
+        tap.taking(message);
         machine.receive(message, this);
       } catch (RuntimeException e) {
         throw failure(message, e);
@@ -78,6 +83,7 @@ final class Cell implements Context {
   void remind(Object reminder) {
     if (machine != null) {
       try {
+        tap.reminding();
         machine.remind(reminder, this);
       } catch (RuntimeException e) {
         throw failure(reminder, e);
@@ -101,6 +107,7 @@ final class Cell implements Context {
 
   private void retireIfStopping() {
     if (stopping) {
+      tap.stopping();
       machine = null;
       armed.values().forEach(lane::disarm);
       armed.clear();
@@ -119,6 +126,7 @@ final class Cell implements Context {
 
   @Override
   public <M> void send(Ref<M> to, M message) {
+    tap.sending(to, message);
     lane.send(Objects.requireNonNull(to), Objects.requireNonNull(message));
   }
 

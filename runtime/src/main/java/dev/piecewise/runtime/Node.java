@@ -7,6 +7,8 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.net.Network;
+import dev.piecewise.runtime.record.Recorder;
+import dev.piecewise.runtime.record.Scope;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,6 +39,7 @@ public final class Node implements AutoCloseable {
   private final Arrivals arrivals;
   private final Network network;
   private final Lanes lanes;
+  private final Optional<Recorder> recorder;
   private final Set<Storage> prepared = EnumSet.noneOf(Storage.class);
   private boolean started;
   private boolean closed;
@@ -47,8 +51,10 @@ public final class Node implements AutoCloseable {
     folder = new DataFolder(settings, bindings, codec, health::fail);
     arrivals = new Arrivals(directory, health);
     network = new Network(settings.network(), codec, arrivals);
+    recorder = settings.recording.map(scope -> record(scope, codec));
+    recorder.ifPresent(network::carry);
     settings.peers.forEach(network::meet);
-    var services = new Services(id, directory, folder, network, health);
+    var services = new Services(id, directory, folder, network, health, recorder);
     lanes = new Lanes(settings, services);
     directory.runOn(lanes, services);
   }
@@ -223,7 +229,18 @@ public final class Node implements AutoCloseable {
       health.end();
       lanes.close();
       network.close();
+      recorder.ifPresent(Recorder::close);
       folder.close();
+    }
+  }
+
+  private Recorder record(Scope scope, Codec codec) {
+    try {
+      return new Recorder(id, scope, codec);
+    } catch (IOException failure) {
+      network.close();
+      folder.close();
+      throw new StartRefused("Cannot record in " + scope.folder() + ": " + failure + ".", failure);
     }
   }
 

@@ -3,10 +3,12 @@ package dev.piecewise.runtime;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.SharedLog;
 import dev.piecewise.runtime.net.Network;
+import dev.piecewise.runtime.record.Scope;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Who a node is, and how it is tuned. Each setter changes these settings and returns them. */
@@ -18,6 +20,7 @@ public final class NodeSettings {
   final int id;
   final Path folder;
   final Map<Integer, InetSocketAddress> peers;
+  Optional<Scope> recording = Optional.empty();
   int eventLoops = 1;
   int storageThreads = 1;
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
@@ -79,6 +82,12 @@ public final class NodeSettings {
   /** RocksDB takes this much native memory, and up to 192 MiB more for its memtables. */
   public NodeSettings tableCacheBytes(long bytes) {
     tableCacheBytes = bytes;
+    return this;
+  }
+
+  /** Records what some machines take and send. All of a cluster's nodes have to, or none. */
+  public NodeSettings recording(Scope scope) {
+    recording = Optional.of(scope);
     return this;
   }
 

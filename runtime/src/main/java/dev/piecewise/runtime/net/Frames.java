@@ -22,6 +22,9 @@ final class Frames {
   /** Encoded envelopes, each after its length. */
   static final byte MESSAGES = 4;
 
+  /** The same, after the life and the stamp of the sender's {@link CausalClock}. */
+  static final byte STAMPED_MESSAGES = 5;
+
   /** A frame of messages takes no more once it is this large. */
   static final int FULL_BYTES = 256 << 10;
 
@@ -37,6 +40,22 @@ final class Frames {
         .directBuffer(HEADER_BYTES + 1 + expectedBytes)
         .writerIndex(HEADER_BYTES)
         .writeByte(kind);
+  }
+
+  static ByteBuf beginMessages(CausalClock clock, int expectedBytes) {
+    return clock.life() == CausalClock.NO_LIFE
+        ? begin(MESSAGES, expectedBytes)
+        : begin(STAMPED_MESSAGES, 2 * Long.BYTES + expectedBytes)
+            .writeLong(clock.life())
+            .writeLong(0);
+  }
+
+  /** The clock is read last, so the stamp is above all that led to any of the messages. */
+  static ByteBuf sealMessages(ByteBuf frame, CausalClock clock) {
+    if (clock.life() != CausalClock.NO_LIFE) {
+      frame.setLong(HEADER_BYTES + 1 + Long.BYTES, clock.now());
+    }
+    return seal(frame);
   }
 
   static ByteBuf seal(ByteBuf frame) {

@@ -74,7 +74,14 @@ final class Link extends ByteToMessageDecoder {
       return;
     }
     switch (frame.readByte()) {
-      case Frames.MESSAGES -> network.arrived(frame);
+      case Frames.MESSAGES -> {
+        network.clock().heard(peer.node(), CausalClock.NO_LIFE, 0);
+        network.arrived(frame);
+      }
+      case Frames.STAMPED_MESSAGES -> {
+        network.clock().heard(peer.node(), frame.readLong(), frame.readLong());
+        network.arrived(frame);
+      }
       case Frames.PING -> {
         if (channel.isWritable()) {
           channel.writeAndFlush(Frames.empty(Frames.PONG), channel.voidPromise());

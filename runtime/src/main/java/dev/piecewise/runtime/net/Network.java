@@ -73,6 +73,7 @@ public final class Network implements AutoCloseable {
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final byte[] scratch = new byte[Frames.FULL_BYTES];
+  private CausalClock clock = CausalClock.NONE;
   private boolean flushScheduled;
   private long nextComplaintNanos = System.nanoTime();
 
@@ -80,6 +81,15 @@ public final class Network implements AutoCloseable {
     this.settings = settings;
     this.codec = codec;
     this.listener = listener;
+  }
+
+  /** Has every frame of messages carry a clock. Called before any other thread is about. */
+  public void carry(CausalClock nodeClock) {
+    clock = nodeClock;
+  }
+
+  CausalClock clock() {
+    return clock;
   }
 
   /** Starts to accept connections and to watch peers. */

@@ -41,7 +41,7 @@ public final class Outbox {
     gatheredBytes += length;
     if (needsFrame) {
       int room = Math.max(USUAL_FRAME_BYTES, Integer.BYTES + length);
-      parcel = new Parcel(network.peer(node), Frames.begin(Frames.MESSAGES, room));
+      parcel = new Parcel(network.peer(node), Frames.beginMessages(network.clock(), room));
       open.put(node, parcel);
       parcels.add(parcel);
     }
@@ -61,7 +61,7 @@ public final class Outbox {
       return;
     }
     for (Parcel parcel : parcels) {
-      Frames.seal(parcel.frame());
+      Frames.sealMessages(parcel.frame(), network.clock());
     }
     network.dispatch(parcels);
     parcels = new ArrayList<>();

@@ -1,0 +1,142 @@
+package dev.piecewise.runtime.record;
+
+import dev.piecewise.runtime.record.Head.Ending;
+import dev.piecewise.runtime.record.Head.Field;
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What one start of a node had recorded at the moment when this was made. */
+final class Life {
+  private static final String PREFIX = "life-";
+
+  final int node;
+  final long id;
+  final long previousId;
+  final boolean running;
+  final Ending ending;
+
+  /** Above or at the stamp of every record here, and at or below that of any yet to be made. */
+  final long clock;
+
+  /** The highest stamp that came from each peer. */
+  final Map<Integer, Long> heard = new HashMap<>();
+
+  private final Path folder;
+  private final long bytesInFile;
+
+  /** The rest, which had not left the ring. */
+  private final byte[] tail;
+
+  /** The order of these reads matters, since the node may be writing. */
+  Life(Path folder) throws IOException {
+    this.folder = folder;
+    try (FileChannel file = FileChannel.open(folder.resolve("head"))) {
+      var head = new Head(file, FileChannel.MapMode.READ_ONLY);
+      running = isLocked(file);
+      node = (int) head.get(Field.NODE);
+      id = head.get(Field.LIFE);
+      previousId = head.get(Field.PREVIOUS_LIFE);
+      clock = head.get(Field.CLOCK);
+      long written = head.get(Field.WRITTEN);
+      long from = Math.min(written, head.get(Field.DRAINED));
+      byte[] copied = copyRing(from, written);
+      // What was drained during the copy may also have been overwritten.
+      bytesInFile = Math.clamp(head.get(Field.DRAINED), from, written);
+      tail = Arrays.copyOfRange(copied, (int) (bytesInFile - from), copied.length);
+      ending = head.ending();
+      for (int peer = 0; peer < Head.MOST_NODES; peer++) {
+        if (head.heardFrom(peer) > 0) {
+          heard.put(peer, head.heardFrom(peer));
+        }
+      }
+    }
+  }
+
+  /** The oldest first. */
+  static List<Path> foldersIn(Path nodeFolder) throws IOException {
+    try (var all = Files.list(nodeFolder)) {
+      return all.filter(it -> it.getFileName().toString().matches(PREFIX + "[0-9]{1,9}"))
+          .sorted(Comparator.comparingInt(Life::numberOf))
+          .toList();
+    }
+  }
+
+  static int numberOf(Path folder) {
+    return Integer.parseInt(folder.getFileName().toString().substring(PREFIX.length()));
+  }
+
+  private static boolean isLocked(FileChannel file) throws IOException {
+    try (var lock = file.tryLock(0, Long.MAX_VALUE, true)) {
+      return lock == null;
+    } catch (OverlappingFileLockException _) {
+      return true;
+    }
+  }
+
+  private byte[] copyRing(long from, long to) throws IOException {
+    if (from < 0 || to - from > Ring.BYTES) {
+      throw new IOException("its head is damaged");
+    }
+    ByteBuffer copy = ByteBuffer.allocate((int) (to - from));
+    if (copy.hasRemaining()) {
+      try (FileChannel ring = FileChannel.open(folder.resolve("ring"))) {
+        while (copy.hasRemaining()) {
+          if (ring.read(copy, (from + copy.position()) % Ring.BYTES) < 0) {
+            throw new IOException("its ring is cut short");
+          }
+        }
+      }
+    }
+    return copy.array();
+  }
+
+  long bytes() {
+    return bytesInFile + tail.length;
+  }
+
+  Records records() throws IOException {
+    InputStream file = new Exactly(Files.newInputStream(folder.resolve("records")), bytesInFile);
+    return new Records(new SequenceInputStream(file, new ByteArrayInputStream(tail)));
+  }
+
+  /** The start of a stream, all of which has to be there. Only read in blocks. */
+  private static final class Exactly extends FilterInputStream {
+    private long left;
+
+    Exactly(InputStream in, long bytes) {
+      super(in);
+      left = bytes;
+    }
+
+    @Override
+    public int available() {
+      return 0;
+    }
+
+    @Override
+    public int read(byte[] to, int offset, int length) throws IOException {
+      if (left == 0) {
+        return -1;
+      }
+      int read = in.read(to, offset, (int) Math.min(length, left));
+      if (read < 0) {
+        throw new IOException("its records are cut short");
+      }
+      left -= read;
+      return read;
+    }
+  }
+}
