@@ -16,7 +16,8 @@ final class Admission {
 
   boolean hasRoomForNewWork() {
     return tickets + outbox.heldMessages() < limits.requests()
-        && ticketBytes + outbox.heldBytes() < limits.requestBytes();
+        && ticketBytes + outbox.heldBytes() < limits.requestBytes()
+        && workspace.heldBytes() < 2 * limits.requestBytes();
   }
 
   /**
@@ -29,12 +30,17 @@ final class Admission {
 
   void begin(Ticket ticket) {
     tickets++;
-    ticketBytes += Stored.bytesOf(ticket.part);
+    ticketBytes += bytesOf(ticket);
   }
 
   void finish(Ticket ticket) {
     tickets--;
-    ticketBytes -= Stored.bytesOf(ticket.part);
+    ticketBytes -= bytesOf(ticket);
     workspace.leave(ticket);
+  }
+
+  /** Its rows are charged before they are loaded, at the most that they can weigh. */
+  private long bytesOf(Ticket ticket) {
+    return Stored.bytesOf(ticket.part) + (long) ticket.needs.size() * limits.inlineBytes();
   }
 }

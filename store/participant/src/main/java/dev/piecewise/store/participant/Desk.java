@@ -13,16 +13,18 @@ final class Desk {
   final Keyspace keyspace;
   final Locks locks;
   final Admission admission;
+  final Bodies bodies;
 
   Desk(ShardMap map, int shard, long reign, Settings settings) {
     this.map = map;
     this.shard = shard;
     this.reign = reign;
     outbox = new Outbox(reign, settings.limits().batchBytes());
-    workspace = new Workspace(reign, outbox);
+    workspace = new Workspace(reign, outbox, settings.limits().inlineBytes());
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
     locks = new Locks(workspace, settings.limits().waitersPerKey());
     admission = new Admission(workspace, outbox, settings.limits());
+    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());
   }
 
   boolean owns(int slot) {

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,6 +78,9 @@ final class Outbox {
   <M> void sendOnceDurable(Ref<M> to, M message) {
     open.letters.add(new Letter<>(to, message));
     letters++;
+    if (message instanceof Shard.Voted voted) {
+      weigh(Stored.bytesOf(voted.vote()));
+    }
   }
 
   /** For a message that tells how things are now, which a deposed leader cannot know. */
@@ -144,8 +148,12 @@ final class Outbox {
 
   private void change(Bytes row, Disk.Change change, int valueBytes) {
     open.changes.put(row, change);
-    open.bytes += row.length() + valueBytes;
-    bytes += row.length() + valueBytes;
+    weigh(row.length() + valueBytes);
+  }
+
+  private void weigh(int moreBytes) {
+    open.bytes += moreBytes;
+    bytes += moreBytes;
   }
 
   private void release(Context context) {

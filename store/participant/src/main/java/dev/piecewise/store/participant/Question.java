@@ -7,6 +7,7 @@ enum Question {
   SUMMARY,
   UNDECIDED,
   LOAD,
+  BODIES,
   SCAN,
   SWEEP;
 

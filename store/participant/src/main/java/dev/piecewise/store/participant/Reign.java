@@ -107,17 +107,20 @@ final class Reign {
 
   void written(long number, Context context) {
     desk.workspace.written(number, desk.outbox.written(number, context));
+    desk.bodies.advance(context);
   }
 
   void confirmed(long number, Context context) {
     desk.outbox.confirmed(number, context);
+    desk.bodies.advance(context);
   }
 
   void found(Question question, List<Disk.Row> rows, Context context) {
     switch (question) {
       case SUMMARY -> recoverSummary(rows);
       case UNDECIDED -> recoverUndecided(rows, context);
-      case LOAD -> desk.workspace.loaded(rows).forEach(task -> run(task, context));
+      case LOAD -> desk.workspace.loaded(rows).forEach(task -> runOrFetch(task, context));
+      case BODIES -> desk.bodies.fetched(rows, context).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
     }
@@ -166,6 +169,13 @@ final class Reign {
 
   private void start(Task task, Context context) {
     if (desk.workspace.enter(task)) {
+      runOrFetch(task, context);
+    }
+  }
+
+  private void runOrFetch(Task task, Context context) {
+    boolean onlyAnswered = task instanceof Ticket ticket && !voting.mayNeedVote(ticket);
+    if (onlyAnswered || !desk.bodies.enqueue(task)) {
       run(task, context);
     }
   }
@@ -230,6 +240,7 @@ final class Reign {
   private void moveOn(Context context) {
     voting.advance(context);
     surveys.advance(context);
+    desk.bodies.advance(context);
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       forgetting.keepTime(context);

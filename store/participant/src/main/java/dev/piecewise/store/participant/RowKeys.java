@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
  * first, so a range of slots is a few ranges of rows.
  *
  * <pre>
+ * c cursor key     Body
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
@@ -30,6 +31,7 @@ final class RowKeys {
   static final Bytes UNDECIDED_FROM = Bytes.of("u");
   static final Bytes UNDECIDED_TO = Bytes.of("v");
 
+  private static final byte BODY = 'c';
   private static final byte DATA = 'd';
   private static final byte DELETION = 'e';
   private static final byte ID = 'f';
@@ -46,6 +48,13 @@ final class RowKeys {
   /** Just before the data with this cursor. */
   static Bytes dataFrom(long cursor) {
     return placed(DATA, cursor, Bytes.EMPTY);
+  }
+
+  /** Where the value is that a row of data outlines. */
+  static Bytes bodyOf(Bytes dataRow) {
+    byte[] row = dataRow.unwrap().clone();
+    row[0] = BODY;
+    return Bytes.wrap(row);
   }
 
   static Bytes deletion(Bytes key) {

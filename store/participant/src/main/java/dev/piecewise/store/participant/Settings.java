@@ -22,6 +22,7 @@ public record Settings(
    * @param batchBytes a write is sent as soon as it is this large
    * @param pageRows the most rows that a scan takes from the table at once
    * @param clientsAdvised how many recent clients are told when the leader changes
+   * @param inlineBytes a longer value, unless it is a number, gets a row of its own
    */
   public record Limits(
       int requests,
@@ -29,7 +30,8 @@ public record Settings(
       int waitersPerKey,
       int batchBytes,
       int pageRows,
-      int clientsAdvised) {}
+      int clientsAdvised,
+      int inlineBytes) {}
 
   /**
    * How long things may stall, counted in patrols.
@@ -51,7 +53,7 @@ public record Settings(
 
   public static Settings production(Duration retention) {
     return new Settings(
-        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096),
+        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, 1_024),
         new Patience(Duration.ofMillis(25), 2, 16, 20),
         Duration.ofSeconds(30),
         Optional.of(new Retention(retention, 4, Duration.ofMillis(100))));

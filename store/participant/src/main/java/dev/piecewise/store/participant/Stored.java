@@ -23,11 +23,22 @@ public sealed interface Stored extends Table.Sized {
     return OVERHEAD_BYTES;
   }
 
-  /** A key's value and version. A deleted key keeps its version for a while, for watches. */
+  /**
+   * A key's value and version. A deleted key keeps its version for a while, for watches. Of a large
+   * value this is only the outline, so that a leader learns what it weighs before it loads it.
+   */
   record Data(Cell cell) implements Stored {
     @Override
     public int approximateBytes() {
       return OVERHEAD_BYTES + cell.value().orElse(Bytes.EMPTY).length();
+    }
+  }
+
+  /** The value that a {@link Data} outlines. The two are always written together. */
+  record Body(Bytes value) implements Stored {
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + value.length();
     }
   }
 
@@ -41,14 +52,7 @@ public sealed interface Stored extends Table.Sized {
   record Cast(Vote vote) implements Stored {
     @Override
     public int approximateBytes() {
-      int bytes = OVERHEAD_BYTES;
-      if (vote instanceof Vote.Yes(List<Result> results)) {
-        for (Result result : results) {
-          bytes +=
-              result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
-        }
-      }
-      return bytes;
+      return bytesOf(vote);
     }
   }
 
@@ -80,6 +84,18 @@ public sealed interface Stored extends Table.Sized {
 
   /** How many keys have a value. */
   record Census(long keys) implements Stored {}
+
+  /** About how much memory a vote takes. */
+  static int bytesOf(Vote vote) {
+    int bytes = OVERHEAD_BYTES;
+    if (vote instanceof Vote.Yes(List<Result> results)) {
+      for (Result result : results) {
+        bytes +=
+            result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
+      }
+    }
+    return bytes;
+  }
 
   /** About how much memory a part takes. */
   static int bytesOf(Part part) {

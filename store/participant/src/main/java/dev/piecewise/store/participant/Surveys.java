@@ -20,11 +20,6 @@ final class Surveys {
   /** Surveys are rare and heavy, so they have a small bound of their own. */
   private static final int MOST_AT_ONCE = 64;
 
-  // A page brings its values along, and each may be a megabyte. So the table is asked for one page
-  // at a time, and for a long one only after a light one.
-  private static final int SHORT_PAGE_ROWS = 32;
-  private static final int LIGHT_PAGE_BYTES = 1 << 20;
-
   private final Desk desk;
   private final Decisions decisions;
   private final int pageRows;
@@ -32,8 +27,6 @@ final class Surveys {
 
   /** Null unless the table is being asked. */
   private Page scanning;
-
-  private int nextPageRows;
 
   private record Page(Shard.Scan scan, int rows) {}
 
@@ -51,7 +44,6 @@ final class Surveys {
     this.desk = desk;
     this.decisions = decisions;
     this.pageRows = pageRows;
-    nextPageRows = Math.min(pageRows, SHORT_PAGE_ROWS);
   }
 
   boolean hasRoom() {
@@ -70,7 +62,7 @@ final class Surveys {
     while (scanning == null && !waiting.isEmpty() && isReady(waiting.getFirst())) {
       Shard.Request request = waiting.removeFirst().request;
       if (request instanceof Shard.Scan scan) {
-        ask(new Page(scan, Math.clamp(scan.limit(), 1, nextPageRows)), context);
+        ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
       } else if (request instanceof Shard.Count(Attempt attempt, var client)) {
         desk.outbox.sendOnceConfirmed(client, new Shard.Counted(attempt, desk.keyspace.keys()));
       }
@@ -81,8 +73,6 @@ final class Surveys {
   void scanned(List<Disk.Row> rows, Context context) {
     Page page = scanning;
     scanning = null;
-    long bytes = rows.stream().mapToLong(row -> ((Stored) row.value()).approximateBytes()).sum();
-    nextPageRows = bytes < LIGHT_PAGE_BYTES ? pageRows : Math.min(pageRows, SHORT_PAGE_ROWS);
     Shard.Scan scan = page.scan();
     long next = rows.size() > page.rows() ? Cursors.of(keyIn(rows.getLast())) : endOf(scan);
     if (next == scan.cursor()) {

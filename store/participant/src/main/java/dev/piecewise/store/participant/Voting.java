@@ -22,6 +22,7 @@ final class Voting {
   private final Decisions decisions;
   private final Forgetting forgetting;
   private final Admission admission;
+  private final Bodies bodies;
   private final int patrolsBeforeRefusing;
   private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
 
@@ -34,6 +35,7 @@ final class Voting {
     keyspace = desk.keyspace;
     locks = desk.locks;
     admission = desk.admission;
+    bodies = desk.bodies;
     this.decisions = decisions;
     this.forgetting = forgetting;
     patrolsBeforeRefusing = patience.beforeRefusing();
@@ -45,6 +47,12 @@ final class Voting {
 
   void expect(Ticket ticket) {
     expected.add(ticket.attempt);
+  }
+
+  /** Whether a ticket whose rows have come may still need a vote, and not just an answer. */
+  boolean mayNeedVote(Ticket ticket) {
+    return expected.contains(ticket.attempt)
+        && (ticket.isRead() || workspace.vote(ticket.attempt).isEmpty());
   }
 
   /** Takes a ticket whose rows have come. One answer does for the copies that came meanwhile. */
@@ -115,6 +123,10 @@ final class Voting {
   }
 
   private void vote(Ticket ticket, Context context) {
+    if (!bodies.allowVoteOn(ticket)) {
+      refuse(ticket, Vote.Refused.BUSY, context);
+      return;
+    }
     Vote vote = keyspace.vote(ticket.part);
     if (ticket.isRead()) {
       outbox.sendOnceConfirmed(ticket.client, voted(ticket, vote));

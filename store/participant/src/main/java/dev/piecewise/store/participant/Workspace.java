@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Vote;
@@ -17,22 +18,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The rows that a leader is working on, as they will be once its writes are committed. A row stays
  * while a task uses it or the table has yet to show its last change, and no longer.
+ *
+ * <p>A large value is one row here and two in the table. It comes as an outline, and is whole from
+ * when it is {@link #fill filled} or written until it is {@link #shed}.
  */
 final class Workspace {
   private final long reign;
   private final Outbox outbox;
+  private final int inlineBytes;
   private final Map<Bytes, Row> rows = new HashMap<>();
   private final Deque<Load> asked = new ArrayDeque<>();
   private Load open = new Load();
   private int loadingTasks;
+  private int largeRows;
+  private long heldBytes;
 
   private static final class Row {
     /** Null if the table has no such row. */
     Stored value;
+
+    /** Whether the value has a {@link Stored.Body} in the table. */
+    boolean large;
 
     boolean loaded;
     int users;
@@ -47,9 +58,10 @@ final class Workspace {
     final List<Task> tasks = new ArrayList<>();
   }
 
-  Workspace(long reign, Outbox outbox) {
+  Workspace(long reign, Outbox outbox, int inlineBytes) {
     this.reign = reign;
     this.outbox = outbox;
+    this.inlineBytes = inlineBytes;
   }
 
   /**
@@ -91,6 +103,18 @@ final class Workspace {
     return loadingTasks;
   }
 
+  boolean hasLargeRows() {
+    return largeRows > 0;
+  }
+
+  boolean isLarge(Bytes key) {
+    return inUse(key).large;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
   void askTable(Context context) {
     context.send(context.self(Table.REPLICA), new Table.Read(reign, Question.LOAD.id(), open.rows));
     asked.add(open);
@@ -101,9 +125,30 @@ final class Workspace {
   List<Task> loaded(List<Disk.Row> found) {
     Load load = asked.removeFirst();
     load.rows.forEach(key -> rows.get(key).loaded = true);
-    found.forEach(row -> rows.get(row.key()).value = (Stored) row.value());
+    for (Disk.Row row : found) {
+      boolean large = row.value() instanceof Stored.Data(Cell cell) && cell.isOutline();
+      hold(rows.get(row.key()), (Stored) row.value(), large);
+    }
     loadingTasks -= load.tasks.size();
     return load.tasks;
+  }
+
+  /** Gives a row its body, unless it has been written since that was asked for. */
+  void fill(Bytes key, Stored.Body body) {
+    Cell cell = cellIn(key);
+    if (cell.isOutline()) {
+      hold(inUse(key), new Stored.Data(new Cell(Optional.of(body.value()), cell.version())), true);
+    }
+  }
+
+  /** Turns large values back into outlines, if the table has them and they are not needed. */
+  void shed(Predicate<Bytes> isNeeded) {
+    rows.forEach(
+        (key, row) -> {
+          if (row.large && row.write == 0 && !isNeeded.test(key)) {
+            hold(row, new Stored.Data(cellIn(key).outline()), true);
+          }
+        });
   }
 
   /** From now on the table itself shows what this write did to these rows. */
@@ -123,12 +168,20 @@ final class Workspace {
   }
 
   void put(Bytes key, Stored value) {
-    change(key, value);
-    outbox.put(key, value);
+    if (value instanceof Stored.Data(Cell cell)
+        && cell.length() > inlineBytes
+        && Meaning.number(cell).isEmpty()) {
+      change(key, value, true);
+      outbox.put(key, new Stored.Data(cell.outline()));
+      outbox.put(RowKeys.bodyOf(key), new Stored.Body(cell.value().orElseThrow()));
+    } else {
+      change(key, value, false);
+      outbox.put(key, value);
+    }
   }
 
   void delete(Bytes key) {
-    change(key, null);
+    change(key, null, false);
     outbox.delete(key);
   }
 
@@ -152,10 +205,24 @@ final class Workspace {
         : Optional.empty();
   }
 
-  private void change(Bytes key, Stored value) {
+  private void change(Bytes key, Stored value, boolean large) {
     Row row = inUse(key);
-    row.value = value;
+    if (row.large && !large) {
+      outbox.delete(RowKeys.bodyOf(key));
+    }
+    hold(row, value, large);
     row.write = outbox.nextWrite();
+  }
+
+  private void hold(Row row, Stored value, boolean large) {
+    heldBytes += bytesOf(value) - bytesOf(row.value);
+    largeRows += (large ? 1 : 0) - (row.large ? 1 : 0);
+    row.value = value;
+    row.large = large;
+  }
+
+  private static int bytesOf(Stored value) {
+    return value == null ? 0 : value.approximateBytes();
   }
 
   private Row inUse(Bytes key) {
@@ -166,7 +233,7 @@ final class Workspace {
 
   private void evictIfIdle(Bytes key, Row row) {
     if (row.users == 0 && row.write == 0) {
-      rows.remove(key);
+      hold(rows.remove(key), null, false);
     }
   }
 }

@@ -69,18 +69,6 @@ class ParticipantTest {
   }
 
   @Test
-  void scansOfLargeValuesHoldFewOfThemAtOnce() {
-    SimulatedStore store = store(1);
-    Bytes largest = Bytes.wrap(new byte[1 << 20]);
-    keys(300).forEach(key -> store.run(new Op.Set(key, largest)));
-
-    IntStream.range(0, 12).forEach(_ -> store.beginScan(0, 1_000));
-    store.simulation.runFor(Duration.ofMillis(100));
-    assertThat(store.otherReplies).filteredOn(Shard.Keys.class::isInstance).hasSize(12);
-    assertThat(store.tables.getFirst().mostRowsBeingScanned).isBetween(1, 33);
-  }
-
-  @Test
   void concurrentAddsCannotOverflowTogether() {
     for (long start : List.of(Long.MAX_VALUE - 1, Long.MIN_VALUE + 1)) {
       SimulatedStore store = store(2);

@@ -18,8 +18,11 @@ final class SteadyTable implements Machine<Object> {
 
   final NavigableMap<Bytes, Object> rows;
   long writes;
-  int mostRowsBeingScanned;
-  private int rowsBeingScanned;
+
+  /** The weight of all the rows that have been read or scanned, and of the heaviest answer. */
+  long bytesRead;
+
+  long mostBytesInAnswer;
 
   SteadyTable(Map<Bytes, ?> rows) {
     this.rows = new TreeMap<>(rows);
@@ -40,9 +43,6 @@ final class SteadyTable implements Machine<Object> {
       case Table.Scan scan -> {
         var keys =
             rows.subMap(scan.from(), scan.to()).keySet().stream().limit(scan.limit()).toList();
-        rowsBeingScanned += keys.size();
-        mostRowsBeingScanned = Math.max(mostRowsBeingScanned, rowsBeingScanned);
-        context.soon(keys.size());
         answer(scan, keys, context);
       }
       default -> throw new IllegalArgumentException(request.toString());
@@ -55,8 +55,6 @@ final class SteadyTable implements Machine<Object> {
       writes++;
       write.changes().forEach(this::apply);
       reply(new Table.Written(1, write.number()), context);
-    } else if (request instanceof Integer scanned) {
-      rowsBeingScanned -= scanned;
     } else {
       reply(new Table.Confirmed(1, ((Table.Confirm) request).number()), context);
     }
@@ -72,6 +70,9 @@ final class SteadyTable implements Machine<Object> {
 
   private void answer(Table.Query query, List<Bytes> keys, Context context) {
     var found = keys.stream().map(key -> new Disk.Row(key, rows.get(key))).toList();
+    long bytes = found.stream().mapToLong(row -> ((Stored) row.value()).approximateBytes()).sum();
+    bytesRead += bytes;
+    mostBytesInAnswer = Math.max(mostBytesInAnswer, bytes);
     reply(new Table.Rows(1, query.id(), found), context);
   }
 

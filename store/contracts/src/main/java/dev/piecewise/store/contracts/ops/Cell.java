@@ -8,13 +8,38 @@ import java.util.Optional;
  *
  * @param value empty if the key is absent
  * @param version rises with every write, even of the same value, and with every deletion
+ * @param omitted above 0 in an {@link #outline}: the length of the value that it stands for
  */
-public record Cell(Optional<Bytes> value, long version) {
+public record Cell(Optional<Bytes> value, long version, int omitted) {
   /** A key that was never written. */
   public static final Cell ABSENT = new Cell(Optional.empty(), 0);
 
+  public Cell(Optional<Bytes> value, long version) {
+    this(value, version, 0);
+  }
+
   public boolean isPresent() {
     return value.isPresent();
+  }
+
+  public int length() {
+    return omitted + value.orElse(Bytes.EMPTY).length();
+  }
+
+  /**
+   * This cell without the bytes of its value, which must be no number. It does as well as the cell
+   * for every operation that does not {@link Meaning#examines examine} them.
+   */
+  public Cell outline() {
+    return new Cell(Optional.of(Bytes.EMPTY), version, length());
+  }
+
+  public boolean isOutline() {
+    return omitted > 0;
+  }
+
+  public Cell withVersion(long other) {
+    return new Cell(value, other, omitted);
   }
 
   public Cell holding(Bytes next) {

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Draft {
   private Cell outline;
 
   Draft(Cell before) {
+    Require.that(!before.isOutline(), "a value is fetched before it is appended to");
     head = before.value().orElse(Bytes.EMPTY);
     length = head.length();
     outline = before;

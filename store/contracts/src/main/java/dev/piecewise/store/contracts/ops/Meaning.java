@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -57,11 +58,12 @@ public final class Meaning {
   }
 
   public static Step apply(Op op, Cell cell) {
+    Require.that(!cell.isOutline() || !examines(op), "a value is fetched before it is examined");
     boolean present = cell.isPresent();
     return switch (op) {
       case Op.Get _ -> new Held(cell, new Result.Value(cell.value()));
       case Op.Exists _ -> counted(cell, present ? 1 : 0);
-      case Op.Length _ -> counted(cell, cell.value().orElse(Bytes.EMPTY).length());
+      case Op.Length _ -> counted(cell, cell.length());
       case Op.Version _ -> counted(cell, cell.version());
       case Op.Set set -> new Held(cell.holding(set.value()), Result.DONE);
       case Op.SetIfAbsent set -> present ? counted(cell, 0) : counted(cell.holding(set.value()), 1);
@@ -86,6 +88,11 @@ public final class Meaning {
       case Op.Set _, Op.SetIfAbsent _, Op.SetIfPresent _, Op.Delete _ -> true;
       case Op.Append _, Op.Increment _, Op.Add _ -> true;
     };
+  }
+
+  /** Whether an operation needs the bytes of a value that is too long to be a number. */
+  public static boolean examines(Op op) {
+    return op instanceof Op.Get || op instanceof Op.IfEquals || op instanceof Op.Append;
   }
 
   /** A cell as a number, where absent counts as 0. Empty if it holds anything else. */

@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -26,6 +27,9 @@ import java.util.function.Function;
 public record Judge(long generation, int generationsKept, long expiredBelowMillis) {
   /** The most that one part may write. Appends can make that far larger than the request. */
   public static final int MAX_WRITTEN_BYTES = 16 << 20;
+
+  /** The most that the stored values which one part examines may add up to. */
+  public static final int MAX_EXAMINED_BYTES = 16 << 20;
 
   private static final int WRITE_COUNT_BITS = 40;
   private static final long NO_VERSION = -1;
@@ -48,13 +52,36 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
       }
     }
     var ops = new ArrayList<Op>(part.ops().size());
-    for (Op op : part.ops()) {
+    for (Op op : affordable(part, cells)) {
       ops.add(op instanceof Op.IfVersion watch ? renewed(watch, cells.apply(op.key())) : op);
     }
     return switch (Meaning.run(ops, key -> renewed(cells.apply(key)))) {
       case Meaning.FailedAt(int index, Failure why) -> new Vote.Declined(index, why);
+      case Meaning.AllHeld _ when ops.size() < part.ops().size() ->
+          new Vote.Declined(ops.size(), Failure.TOO_LONG);
       case Meaning.AllHeld held -> unlessTooLarge(held);
     };
+  }
+
+  /**
+   * A part's operations, up to the one that would examine too much. A vote looks at no others, and
+   * outlines are enough to tell which they are.
+   */
+  public static List<Op> affordable(Part part, Function<Bytes, Cell> cells) {
+    List<Op> ops = part.ops();
+    if (ops.size() <= MAX_EXAMINED_BYTES / Meaning.MAX_VALUE_BYTES) {
+      return ops;
+    }
+    var examined = new HashSet<Bytes>();
+    long bytes = 0;
+    for (int index = 0; index < ops.size(); index++) {
+      Op op = ops.get(index);
+      bytes += Meaning.examines(op) && examined.add(op.key()) ? cells.apply(op.key()).length() : 0;
+      if (bytes > MAX_EXAMINED_BYTES) {
+        return ops.subList(0, index);
+      }
+    }
+    return ops;
   }
 
   /** What committing a part writes, given that this judge voted yes on it. */
@@ -90,7 +117,7 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
 
   private Cell renewed(Cell cell) {
     long least = generation << WRITE_COUNT_BITS;
-    return cell.version() >= least ? cell : new Cell(cell.value(), least);
+    return cell.version() >= least ? cell : cell.withVersion(least);
   }
 
   /** The same watch in terms of this generation. */
@@ -109,14 +136,10 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
     List<Result> results = held.results();
     long written = 0;
     for (Cell cell : held.writes().values()) {
-      written += length(cell.value());
+      written += cell.length();
     }
     return written > MAX_WRITTEN_BYTES
         ? new Vote.Declined(results.size() - 1, Failure.TOO_LONG)
         : new Vote.Yes(results);
-  }
-
-  private static int length(Optional<Bytes> value) {
-    return value.orElse(Bytes.EMPTY).length();
   }
 }

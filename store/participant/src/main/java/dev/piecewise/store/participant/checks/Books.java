@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Stored;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,12 @@ final class Books {
   static boolean moneyIsConserved(View view) {
     return rows(view, Stored.Undecided.class).findAny().isPresent()
         || balances(cells(view)).sum() == balances(Workloads.OPENING.values().stream()).sum();
+  }
+
+  /** Fails if a large value is missing or left behind. */
+  static boolean bodiesMatchOutlines(View view) {
+    List<Integer> bodies = rows(view, Stored.Body.class).map(it -> it.value().length()).toList();
+    return cells(view).filter(Cell::isOutline).map(Cell::length).toList().equals(bodies);
   }
 
   /** Timers would end such a wait, so that no progress check can see it. */

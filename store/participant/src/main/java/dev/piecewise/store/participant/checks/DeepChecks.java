@@ -44,6 +44,10 @@ final class DeepChecks {
             .reachesMark("recovered an undecided attempt", "asked about a forgotten attempt"),
         refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 100)
             .reaches("everything is answered", DeepChecks::isAnswered),
+        refinement("large-values", Cluster.of(TIGHT, 2, 1), Workloads.LARGE_VALUES, 300)
+            .invariant("bodies match outlines", Books::bodiesMatchOutlines)
+            .reachesMark("fetched a large value", "recovered an undecided attempt"),
+        largeValuesAreServed(),
         declined(),
         refinement("contention-at-length", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 1_000)
             .reachesMark("wounded a younger holder", "forgot votes")
@@ -157,6 +161,15 @@ final class DeepChecks {
         .finishes("every request is answered", DeepChecks::isAnswered)
         .reaches("three crashes", view -> view.crashes() == 3)
         .search(Search.deep(STORMY, 500, 400));
+  }
+
+  private static Check largeValuesAreServed() {
+    return Cluster.of(TIGHT, 2, 1)
+        .allReal("participant.progress.large-values", Workloads.LARGE_VALUES, THOROUGH)
+        .invariant("bodies match outlines", Books::bodiesMatchOutlines)
+        .finishes("every request is answered", DeepChecks::isAnswered)
+        .reachesMark("fetched a large value", "recovered an undecided attempt")
+        .search(Search.deep(STORMY, 1_000, 300));
   }
 
   private static Check keepingBooks(Check check) {

@@ -27,6 +27,7 @@ final class ExhaustiveChecks {
         declined().onRequest(),
         pipeline(),
         staleLeader(),
+        largeReplaced(),
         aging("late-retry", Workloads.LATE_RETRY).reachesMark("forgot an id"),
         aging("long-watch", Workloads.LONG_WATCH).reachesMark("forgot a deleted key"),
         abandonedAttempt());
@@ -77,6 +78,14 @@ final class ExhaustiveChecks {
         .reaches("two replicas serve", Books::twoServeOneShard)
         .reachesMark("answered from the record")
         .search(Search.exhaustive(CALM.mishaps(1).crashes(1).duplicates(1).inFlight(1).queued(2)));
+  }
+
+  private static Check largeReplaced() {
+    return Cluster.of(PLAIN, 1)
+        .refinement("participant.refines-shard.large-replaced", Workloads.LARGE_REPLACED, ONCE)
+        .invariant("bodies match outlines", Books::bodiesMatchOutlines)
+        .reachesMark("fetched a large value")
+        .search(Search.exhaustive(CALM.inFlight(2).queued(3)));
   }
 
   /** Two generations must pass before anything is forgotten, and a patrol writes it down. */

@@ -15,13 +15,16 @@ public final class Participants {
   /** The checker fires timers at any time, so their lengths mean nothing here. */
   private static final Duration ANY = Duration.ofMillis(1);
 
+  /** So a value of two letters is a large one. */
+  private static final int INLINE_BYTES = 1;
+
   /** The fewest states: no limit is met, and no advice is given unasked. */
   public static final Settings PLAIN = plain(64);
 
   /** A handful of requests meets every limit. */
   public static final Settings TIGHT =
       new Settings(
-          new Settings.Limits(8, 1 << 20, 2, 200, 1, 1),
+          new Settings.Limits(8, 1 << 20, 2, 200, 1, 1, INLINE_BYTES),
           new Settings.Patience(ANY, 2, 2, 6),
           ANY,
           Optional.empty());
@@ -31,7 +34,7 @@ public final class Participants {
   /** Plain settings with room for only so many requests. */
   public static Settings plain(int requests) {
     return new Settings(
-        new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0),
+        new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES),
         new Settings.Patience(ANY, 1, 1, 2),
         ANY,
         Optional.empty());

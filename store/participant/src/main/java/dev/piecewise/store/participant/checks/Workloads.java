@@ -137,6 +137,24 @@ final class Workloads {
           transact(1, 2, Part.of(new Op.Add(UNSET, 1)), Part.of(new Op.Get(THERE))),
           readVersion(UNSET));
 
+  /** One shard: a large value is written, and then replaced while it is being fetched. */
+  static final List<Errand> LARGE_REPLACED =
+      List.of(
+          transact(0, 0, Part.of(new Op.Set(UNSET, Bytes.of("xx")))),
+          transact(0, 1, Part.of(new Op.Set(UNSET, Bytes.of("yy")))),
+          readVersion(UNSET));
+
+  /** Two shards: a value grows large and shrinks, under every kind of look at it. */
+  static final List<Errand> LARGE_VALUES =
+      List.of(
+          transact(0, 0, Part.of(new Op.Set(UNSET, Bytes.of("xx")))),
+          transact(0, 1, Part.of(new Op.Append(UNSET, Bytes.of("yy"))), Part.of(new Op.Get(THERE))),
+          transact(0, 2, Part.of(new Op.IfEquals(UNSET, Bytes.of("xx")), new Op.Append(HERE, ID))),
+          transact(1, 3, Part.of(new Op.Length(UNSET), new Op.Delete(UNSET))),
+          transact(1, 4, Part.of(new Op.Add(HERE, 1)), Part.of(new Op.Add(THERE, -1))),
+          read(new Op.Length(UNSET), new Op.Get(HERE)),
+          readVersion(UNSET));
+
   private Workloads() {}
 
   private static Errand transfer(long stamp, long age, Bytes from, Bytes to, long amount) {

@@ -1,0 +1,113 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The slow lane, for work that examines large values. A few bytes of request can load, write or
+ * answer megabytes, so such work goes a little at a time, and only as fast as its results leave.
+ * All other work passes it by.
+ */
+final class Bodies {
+  /** A fetch takes on tasks until they examine this share of the shard's memory. */
+  private static final int FETCHES_IN_MEMORY = 16;
+
+  private final long reign;
+  private final Workspace workspace;
+  private final Outbox outbox;
+  private final Locks locks;
+  private final long memoryBytes;
+
+  /** No longer than {@link Admission} lets it be. */
+  private final Deque<Task> queue = new ArrayDeque<>();
+
+  /** The tasks of the fetch that is under way, if one is. */
+  private final List<Task> fetching = new ArrayList<>();
+
+  /** For each body in that fetch, the row that outlines it. */
+  private final Map<Bytes, Bytes> outlines = new HashMap<>();
+
+  Bodies(long reign, Workspace workspace, Outbox outbox, Locks locks, Settings.Limits limits) {
+    this.reign = reign;
+    this.workspace = workspace;
+    this.outbox = outbox;
+    this.locks = locks;
+    memoryBytes = limits.requestBytes();
+  }
+
+  /** Returns whether a task belongs in this lane. If so, it comes back from {@link #fetched}. */
+  boolean enqueue(Task task) {
+    return !largeRowsOf(task).isEmpty() && queue.add(task);
+  }
+
+  /** Begins the next fetch, once there is room for what will come of it. */
+  void advance(Context context) {
+    if (queue.isEmpty() || !fetching.isEmpty() || outbox.heldBytes() >= memoryBytes / 2) {
+      return;
+    }
+    workspace.shed(locks::isInUse);
+    // What is left belongs to attempts that may be in doubt, so nobody waits for it to go. Without
+    // room, tickets go on without their bodies, and are refused.
+    boolean hasRoom = workspace.heldBytes() < memoryBytes;
+    for (long bytes = 0; !queue.isEmpty() && bytes < memoryBytes / FETCHES_IN_MEMORY; ) {
+      Task task = queue.removeFirst();
+      fetching.add(task);
+      for (Bytes row : largeRowsOf(task)) {
+        bytes += workspace.cellIn(row).length();
+        if (workspace.cellIn(row).isOutline() && (hasRoom || task instanceof Task.Recovery)) {
+          outlines.put(RowKeys.bodyOf(row), row);
+        }
+      }
+    }
+    List<Bytes> bodies = outlines.keySet().stream().sorted().toList();
+    context.send(context.self(Table.REPLICA), new Table.Read(reign, Question.BODIES.id(), bodies));
+  }
+
+  /** Takes the table's answer, and returns the tasks that waited for it. */
+  List<Task> fetched(List<Disk.Row> bodies, Context context) {
+    for (Disk.Row body : bodies) {
+      context.mark("fetched a large value");
+      workspace.fill(outlines.get(body.key()), (Stored.Body) body.value());
+    }
+    List<Task> ready = List.copyOf(fetching);
+    fetching.clear();
+    outlines.clear();
+    return ready;
+  }
+
+  /** The last word, since values may have changed while a ticket waited for its keys. */
+  boolean allowVoteOn(Ticket ticket) {
+    Set<Bytes> rows = largeRowsOf(ticket);
+    return rows.isEmpty()
+        || (outbox.heldBytes() < memoryBytes
+            && rows.stream().noneMatch(row -> workspace.cellIn(row).isOutline()));
+  }
+
+  /** The rows with large values that a task examines. */
+  private Set<Bytes> largeRowsOf(Task task) {
+    Task judged = task instanceof Task.Recovery recovery ? recovery.ticket() : task;
+    if (!workspace.hasLargeRows() || !(judged instanceof Ticket ticket)) {
+      return Set.of();
+    }
+    var rows = new LinkedHashSet<Bytes>();
+    for (Op op : Judge.affordable(ticket.part, workspace::cell)) {
+      if (Meaning.examines(op) && workspace.isLarge(RowKeys.data(op.key()))) {
+        rows.add(RowKeys.data(op.key()));
+      }
+    }
+    return rows;
+  }
+}
