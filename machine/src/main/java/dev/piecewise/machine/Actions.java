@@ -1,5 +1,6 @@
 package dev.piecewise.machine;
 
+import java.util.Collection;
 import java.util.function.Consumer;
 
 /** Collects the steps that a {@link Spontaneous} machine offers. Any may be taken at any time. */
@@ -12,4 +13,12 @@ public interface Actions {
 
   /** A fault, such as a needless change of leader. Searches ration these, and stop them. */
   void mishap(String name, Consumer<ModelContext> step);
+
+  /**
+   * Those of a model's many things whose steps are wanted. A search wants them all. Whoever follows
+   * a recording wants only the one that the next message is about, and could not wait for the rest.
+   */
+  default <T> Collection<T> among(Class<? super T> kind, Collection<T> all) {
+    return all;
+  }
 }

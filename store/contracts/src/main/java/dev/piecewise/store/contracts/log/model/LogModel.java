@@ -8,12 +8,15 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.machine.Shelf;
+import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Everything that a {@link Log} may do: one list of committed commands, which each replica applies
@@ -28,7 +31,11 @@ import java.util.function.Consumer;
 public final class LogModel implements SharedModel<Log.Request> {
   private final String name;
   private final TreeMap<Integer, ModelReplica> replicas = new TreeMap<>();
-  private final List<Object> committed = new ArrayList<>();
+
+  /** The commands at the positions from 1 to {@link #length}. */
+  private final Shelf<Long, Object> committed;
+
+  private long length;
 
   /** The newest reign's proposals that have not committed, oldest first. */
   private final List<Object> proposed = new ArrayList<>();
@@ -53,7 +60,21 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   /** A log whose founders are {@code members}, with {@code spares} that may be asked to join. */
   public LogModel(String name, List<Integer> members, List<Integer> spares) {
+    this(name, members, spares, Shelves.IN_MEMORY.create(), 0);
+  }
+
+  /** A log that has committed so many commands already, and whose replicas are all starting. */
+  public LogModel(
+      String name,
+      List<Integer> members,
+      List<Integer> spares,
+      Shelf<Long, Object> committed,
+      long length) {
     this.name = name;
+    this.committed = committed;
+    this.length = length;
+    saved = length;
+    begun = length > 0;
     this.members = List.copyOf(members);
     involved.addAll(members);
     members.forEach(node -> replicas.put(node, new ModelReplica(node)));
@@ -70,7 +91,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   public List<Object> committed() {
-    return List.copyOf(committed);
+    return LongStream.rangeClosed(1, length).mapToObj(committed::get).toList();
   }
 
   /** The node whose reign a majority supports, or {@link Log#NOBODY}. */
@@ -88,7 +109,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     return proposed.isEmpty()
         && members.stream()
             .map(replicas::get)
-            .allMatch(each -> each.gone || (each.open && each.applied == committed.size()));
+            .allMatch(each -> each.gone || (each.open && each.applied == length));
   }
 
   @Override
@@ -97,7 +118,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     switch (request) {
       case Log.Open(long applied) -> {
         Require.ofSender(!replica.open, "Open answers a start or a Fetch, once");
-        Require.ofSender(applied <= committed.size(), "a client holds only committed commands");
+        Require.ofSender(applied <= length, "a client holds only committed commands");
         replica.open = true;
         replica.advanceTo(applied);
         saved = Math.max(saved, applied);
@@ -143,7 +164,7 @@ public final class LogModel implements SharedModel<Log.Request> {
     if (supported) {
       actions.mishap("depose the leader", context -> supported = false);
     }
-    for (int node : involved) {
+    for (int node : actions.among(Integer.class, involved)) {
       ModelReplica replica = replicas.get(node);
       if (replica.open) {
         offerApply(replica, actions);
@@ -165,7 +186,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       if (replica.applied < replica.reignEnd) {
         actions.may(step, apply);
       }
-    } else if (replica.applied < committed.size()) {
+    } else if (replica.applied < length) {
       offer(actions, replica.owed == 0 || !canFetch(replica), step, apply);
     } else if (!proposed.isEmpty() && (!supported || replica.node == newest)) {
       offer(actions, supported, step, apply);
@@ -173,16 +194,16 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void apply(ModelReplica replica, ModelContext context) {
-    if (replica.applied == committed.size()) {
-      committed.add(proposed.removeFirst());
+    if (replica.applied == length) {
+      committed.put(++length, proposed.removeFirst());
     }
-    Object command = committed.get((int) replica.applied);
+    Object command = committed.get(replica.applied + 1);
     replica.advanceTo(replica.applied + 1);
     tell(replica, new Log.Apply(replica.applied, command), context);
   }
 
   private void offerLead(ModelReplica replica, Actions actions) {
-    if (!supported && replica.applied == committed.size()) {
+    if (!supported && replica.applied == length) {
       String step = "lead at " + replica.node;
       if (begun ? members.contains(replica.node) : members.getFirst() == replica.node) {
         actions.will(step, context -> takeOver(replica, context));
@@ -198,7 +219,7 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   private void takeOver(ModelReplica replica, ModelContext context) {
     if (newest != NOBODY) {
-      replicas.get(newest).reignEnd = committed.size();
+      replicas.get(newest).reignEnd = length;
     }
     proposed.clear();
     newest = replica.node;
@@ -214,7 +235,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void offerAnswers(ModelReplica replica, Actions actions) {
-    for (long id : replica.confirmable) {
+    for (long id : actions.among(Long.class, replica.confirmable)) {
       offer(
           actions,
           replica.node == leader(),
@@ -245,7 +266,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   private void offerFollow(ModelReplica replica, Actions actions) {
     var hints = new ArrayList<>(involved);
     hints.add(NOBODY);
-    for (int hint : hints) {
+    for (int hint : actions.among(Integer.class, hints)) {
       if (hint == replica.node || (hint == replica.hint && !replica.leading)) {
         continue;
       }
@@ -265,7 +286,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void offerFetch(ModelReplica replica, Actions actions) {
-    for (long position = replica.applied + 1; position <= saved; position++) {
+    for (long position : actions.among(Long.class, new Positions(replica.applied + 1, saved))) {
       for (int from : involved) {
         if (from == replica.node) {
           continue;

@@ -24,14 +24,8 @@ final class Ballot {
   /** Whether someone has asked for a refusal. */
   boolean challenged;
 
-  /** Whether a vote that is no refusal could be cast now. */
-  boolean castable;
-
   /** Null until it is cast. Refusals are all alike here: the reason is chosen when it is told. */
   Vote vote;
-
-  /** The vote while it waits for a decision, and null before and after. */
-  Contents.Held held;
 
   /** The stances of the other parts, by slot, while the vote is held. */
   final SortedMap<Integer, Stance> fellows = new TreeMap<>();
@@ -47,7 +41,6 @@ final class Ballot {
   /** Tells the vote, which is a refusal if there was none. */
   void tell(Ref<?> asker, Context context) {
     vote = vote == null ? Vote.Refused.CONFLICT : vote;
-    castable = false;
     askers.put(asker, false);
     if (asker.face().equals(Fellow.SHARD)) {
       context.send(asker.as(Fellow.SHARD), new Fellow.Resolved(attempt, slot, Stance.of(vote)));
@@ -59,14 +52,14 @@ final class Ballot {
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */
-  void offerResolution(Actions actions, ShardMap map, ShardMap.Owner self) {
+  void offerResolution(Actions actions, boolean held, ShardMap map, ShardMap.Owner self) {
     if (vote == null || vote instanceof Vote.No) {
       return;
     }
     for (int other : prepare.slots()) {
       if (other != slot) {
         String name = "resolve " + attempt + " at slot " + other;
-        boolean needed = held != null && !fellows.containsKey(other);
+        boolean needed = held && !fellows.containsKey(other);
         Steps.willIf(needed, actions, name, context -> resolve(other, false, map, self, context));
         actions.mishap(name + " at once", context -> resolve(other, true, map, self, context));
       }

@@ -1,80 +1,94 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Shelf;
+import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** A shard's keys and ids, as its committed attempts have left them. */
-public record Contents(Map<Bytes, Cell> cells, Map<Bytes, Dated> ids) {
+public final class Contents {
   /** An id's outcome, and the generation in which it was claimed. */
   public record Dated(Outcome outcome, long generation) {}
 
-  /** A vote that has to stay true, and whether committing it writes. */
-  record Held(Part part, Judge judge, Vote vote, boolean writes) {}
+  private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
 
-  public Contents {
-    cells = Map.copyOf(cells);
-    ids = Map.copyOf(ids);
+  final Shelf<Bytes, Dated> ids;
+
+  /** By cursor and then by key, which is the order of a scan. */
+  private final Shelf<Bytes, Cell> cells;
+
+  private long keys;
+
+  public Contents(Shelves shelves) {
+    ids = shelves.create();
+    cells = shelves.create();
   }
 
   public Cell cell(Bytes key) {
-    return cells.getOrDefault(key, Cell.ABSENT);
+    Cell cell = cells.get(placeOf(key));
+    return cell == null ? Cell.ABSENT : cell;
+  }
+
+  /** Returns whether the key came or went. */
+  public boolean put(Bytes key, Cell cell) {
+    boolean flips = cell(key).isPresent() != cell.isPresent();
+    if (flips) {
+      keys += cell.isPresent() ? 1 : -1;
+    }
+    cells.put(placeOf(key), cell);
+    return flips;
+  }
+
+  public void put(Bytes id, Dated outcome) {
+    ids.put(id, outcome);
+  }
+
+  /** How many keys have a value. */
+  long keys() {
+    return keys;
+  }
+
+  Optional<Outcome> outcome(Bytes id) {
+    return Optional.ofNullable(ids.get(id)).map(Dated::outcome);
   }
 
   Vote vote(Part part, Judge judge) {
-    return judge.vote(part, this::cell, id -> Optional.ofNullable(ids.get(id)).map(Dated::outcome));
+    return judge.vote(part, this::cell, this::outcome);
   }
 
-  Contents committing(Held held) {
-    if (!held.writes()) {
-      return this;
+  /** Makes a vote's writes, and tells of each key whether it came or went. */
+  void commit(Held held, BiConsumer<Bytes, Boolean> written) {
+    if (held.writes()) {
+      held.judge()
+          .writes(held.part(), this::cell)
+          .forEach((key, cell) -> written.accept(key, put(key, cell)));
+      held.part()
+          .claim()
+          .ifPresent(it -> put(it.id(), new Dated(it.outcome(), held.judge().generation())));
     }
-    var nextCells = new HashMap<>(cells);
-    nextCells.putAll(held.judge().writes(held.part(), this::cell));
-    var nextIds = new HashMap<>(ids);
-    held.part()
-        .claim()
-        .ifPresent(it -> nextIds.put(it.id(), new Dated(it.outcome(), held.judge().generation())));
-    return new Contents(nextCells, nextIds);
   }
 
-  Contents without(Bytes id) {
-    var nextIds = new HashMap<>(ids);
-    nextIds.remove(id);
-    return new Contents(cells, nextIds);
+  /** The first key that was ever written, from a cursor on; or null. */
+  Bytes firstKeyFrom(long cursor) {
+    return keyAt(cells.ceiling(Bytes.ofLong(cursor)));
   }
 
-  /**
-   * Whether these votes stay true, and leave the same contents, whichever of them commit and in
-   * whatever order. This is all that locks and escrow are for.
-   */
-  boolean allCommute(List<Held> votes) {
-    // Bit k of an index says that vote k has committed.
-    var after = new Contents[1 << votes.size()];
-    after[0] = this;
-    for (int done = 0; done < after.length; done++) {
-      for (int next = 0; next < votes.size(); next++) {
-        int both = done | (1 << next);
-        if (both != done) {
-          Held held = votes.get(next);
-          if (!after[done].vote(held.part(), held.judge()).equals(held.vote())) {
-            return false;
-          }
-          Contents reached = after[done].committing(held);
-          if (after[both] != null && !after[both].equals(reached)) {
-            return false;
-          }
-          after[both] = reached;
-        }
-      }
-    }
-    return true;
+  Bytes keyAfter(Bytes key) {
+    return keyAt(cells.ceiling(placeOf(key).concat(LEAST_SUFFIX)));
+  }
+
+  private static Bytes placeOf(Bytes key) {
+    return Bytes.ofLong(Cursors.of(key)).concat(key);
+  }
+
+  private static Bytes keyAt(Bytes place) {
+    return place == null ? null : place.slice(Long.BYTES, place.length());
   }
 }

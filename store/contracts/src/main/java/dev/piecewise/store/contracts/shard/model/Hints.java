@@ -6,6 +6,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,17 +36,17 @@ final class Hints {
     }
   }
 
-  void offer(Actions actions, List<Long> watermarks) {
-    clients.forEach(
-        (client, owed) -> {
-          if (!owed.isEmpty()) {
-            actions.will("advise " + client, context -> context.send(client, owed.removeFirst()));
-          }
-          actions.mishap("mislead " + client, it -> it.send(client, any(watermarks, it)));
-        });
+  void offer(Actions actions, Collection<Long> watermarks) {
+    for (Ref<Shard.Reply> client : actions.among(Ref.class, clients.keySet())) {
+      List<Shard.Hint> owed = clients.get(client);
+      if (!owed.isEmpty()) {
+        actions.will("advise " + client, context -> context.send(client, owed.removeFirst()));
+      }
+      actions.mishap("mislead " + client, it -> it.send(client, any(watermarks, it)));
+    }
   }
 
-  private Shard.Hint any(List<Long> watermarks, Context context) {
+  private Shard.Hint any(Collection<Long> watermarks, Context context) {
     var hints = new ArrayList<Shard.Hint>();
     for (int node : owner.nodes()) {
       hints.add(new Shard.Leader(owner.shard(), node, Shard.NO_LEADER));

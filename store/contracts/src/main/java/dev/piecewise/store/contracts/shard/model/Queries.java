@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The reads, scans and counts that a modelled shard has yet to answer. Each gathers every answer
@@ -51,15 +52,19 @@ final class Queries {
     open.computeIfAbsent(name, _ -> new Query(request, client, survey)).copies++;
   }
 
-  /** Lets every read see the shard as it is now. */
-  void look(Function<Part, Optional<Vote>> certainVote) {
+  void forget(Attempt name) {
+    open.remove(name);
+  }
+
+  /** Lets the reads that a change may have affected see the shard as it is now. */
+  void look(Predicate<Part> affected, Function<Part, Optional<Vote>> certainVote) {
     for (Query query : open.values()) {
-      if (query.request instanceof Shard.Read read) {
-        certainVote
-            .apply(read.part())
-            .filter(vote -> !query.answers.contains(vote))
-            .ifPresent(query.answers::add);
-        query.answers.sort(Comparator.comparing(Vote::toString));
+      if (query.request instanceof Shard.Read read && affected.test(read.part())) {
+        Optional<Vote> vote = certainVote.apply(read.part());
+        if (vote.isPresent() && !query.answers.contains(vote.get())) {
+          query.answers.add(vote.get());
+          query.answers.sort(Comparator.comparing(Vote::toString));
+        }
       }
     }
   }
@@ -69,14 +74,14 @@ final class Queries {
   }
 
   void offer(Actions actions, ShardMap map, Contents contents) {
-    open.forEach(
-        (name, query) -> {
-          if (query.request instanceof Shard.Read read) {
-            offerRead(actions, read, query.answers);
-          } else if (query.survey.isReady()) {
-            actions.will("answer " + name, it -> answer(name, survey(name, map, contents, it), it));
-          }
-        });
+    for (Attempt name : actions.among(Attempt.class, open.keySet())) {
+      Query query = open.get(name);
+      if (query.request instanceof Shard.Read read) {
+        offerRead(actions, read, query.answers);
+      } else if (query.survey.isReady()) {
+        actions.will("answer " + name, it -> answer(name, survey(name, map, contents, it), it));
+      }
+    }
   }
 
   private void offerRead(Actions actions, Shard.Read read, List<Vote> answers) {
@@ -95,7 +100,7 @@ final class Queries {
       long end = Cursors.startOf(map.rangeOf(Cursors.slotOf(scan.cursor())).last() + 1);
       return query.survey.page(scan, end, contents, context);
     }
-    return query.survey.counted(name, context);
+    return query.survey.counted(name, contents, context);
   }
 
   private void answer(Attempt name, Shard.Reply reply, Context context) {

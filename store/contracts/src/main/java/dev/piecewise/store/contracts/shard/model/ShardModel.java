@@ -7,6 +7,8 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.machine.Shelf;
+import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -18,12 +20,13 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One shard, as coordinators and fellow shards may rely on it. It knows nothing of locks or escrow:
@@ -45,23 +48,38 @@ public final class ShardModel implements SharedModel<Object> {
   private final ShardMap map;
   private final ShardMap.Owner owner;
   private final int lastGeneration;
-  private final SortedMap<Attempt, Ballot> ballots = new TreeMap<>();
+  private final Shelf<Attempt, Ballot> ballots;
+
+  /** The votes that wait for a decision. */
+  private final SortedMap<Attempt, Held> held = new TreeMap<>();
+
   private final Queries queries = new Queries();
   private final Watermarks watermarks;
   private final Hints hints;
-  private Contents contents;
+  private final Contents contents;
   private Judge judge;
 
   /** A shard that starts with those of the {@code cells} that are its own. */
   public ShardModel(ShardMap map, int shard, Map<Bytes, Cell> cells, Aging aging) {
+    this(map, shard, aging, Shelves.IN_MEMORY);
+    new TreeMap<>(cells)
+        .forEach(
+            (key, cell) -> {
+              if (owns(Slots.of(key))) {
+                contents.put(key, cell);
+              }
+            });
+  }
+
+  /** An empty shard. No input or step walks over what it keeps on the shelves. */
+  public ShardModel(ShardMap map, int shard, Aging aging, Shelves shelves) {
     this.map = map;
     owner = map.rangesOf(shard).getFirst().owner();
     lastGeneration = aging.lastGeneration();
     watermarks = new Watermarks(map, shard);
     hints = new Hints(owner, map.epoch());
-    var own = new TreeMap<>(cells);
-    own.keySet().removeIf(key -> !owns(Slots.of(key)));
-    contents = new Contents(own, new TreeMap<>());
+    ballots = shelves.create();
+    contents = new Contents(shelves);
     judge = Judge.first(aging.generationsKept());
   }
 
@@ -75,11 +93,16 @@ public final class ShardModel implements SharedModel<Object> {
 
   /** The attempts whose votes are cast, and have to stay true. */
   public List<Attempt> undecided() {
-    return ballots.keySet().stream().filter(it -> ballots.get(it).held != null).toList();
+    return List.copyOf(held.keySet());
   }
 
   public Optional<Vote> voteOn(Attempt attempt) {
     return Optional.ofNullable(ballots.get(attempt)).map(ballot -> ballot.vote);
+  }
+
+  /** Drops a read, scan or count, which it then cannot answer. That only makes it stricter. */
+  public void giveUpOn(Attempt query) {
+    queries.forget(query);
   }
 
   @Override
@@ -92,7 +115,6 @@ public final class ShardModel implements SharedModel<Object> {
       case Fellow.Message fromFellow -> take(fromFellow);
       default -> Require.ofSender(false, "a shard is sent only its own messages");
     }
-    reconsider();
   }
 
   private void take(Shard.Request request, int node) {
@@ -112,23 +134,24 @@ public final class ShardModel implements SharedModel<Object> {
         }
       }
       case Shard.Decide(Attempt attempt, boolean commit) -> {
-        if (ballots.containsKey(attempt) && ballots.get(attempt).held != null) {
+        if (held.containsKey(attempt)) {
           decide(attempt, commit);
         }
       }
       case Shard.Read read -> {
         if (serves(read.client(), owns(read.part()))) {
           queries.add(read);
+          look(read.part()::equals);
         }
       }
       case Shard.Scan scan -> {
         if (serves(scan.client(), owns(Cursors.slotOf(scan.cursor())))) {
-          queries.add(scan.attempt(), scan, scan.client(), new Survey(contents, undecided()));
+          queries.add(scan.attempt(), scan, scan.client(), new Survey(undecided()));
         }
       }
       case Shard.Count count -> {
         hints.meet(count.client());
-        queries.add(count.attempt(), count, count.client(), new Survey(contents, undecided()));
+        queries.add(count.attempt(), count, count.client(), new Survey(undecided()));
       }
       case Shard.Probe probe -> hints.owe(probe.client(), new Shard.Leader(shard(), node, node));
     }
@@ -146,8 +169,8 @@ public final class ShardModel implements SharedModel<Object> {
         }
       }
       case Fellow.Resolved(Attempt attempt, int slot, Stance stance) -> {
-        Ballot ballot = ballots.get(attempt);
-        if (ballot != null && ballot.held != null) {
+        if (held.containsKey(attempt)) {
+          Ballot ballot = ballots.get(attempt);
           ballot.fellows.put(slot, stance);
           if (stance == Stance.NO || ballot.fellows.size() == ballot.prepare.slots().size() - 1) {
             decide(attempt, ballot.fellows.values().stream().allMatch(Stance.YES::equals));
@@ -161,27 +184,29 @@ public final class ShardModel implements SharedModel<Object> {
 
   @Override
   public void offer(Actions actions) {
-    ballots.forEach(
-        (attempt, ballot) -> {
-          if (ballot.castable) {
-            actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
-          }
-          ballot.offerResolution(actions, map, owner);
-          ballot.askers.forEach((asker, owed) -> offerAnswers(actions, attempt, asker, owed));
-        });
+    for (Attempt attempt : actions.among(Attempt.class, ballots.keys())) {
+      Ballot ballot = ballots.get(attempt);
+      boolean castable = isCastable(ballot);
+      if (castable) {
+        actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
+      }
+      ballot.offerResolution(actions, held.containsKey(attempt), map, owner);
+      ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
+    }
     queries.offer(actions, map, contents);
-    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp(), this::reconsider);
+    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp());
     hints.offer(actions, watermarks.marks());
     offerAging(actions);
   }
 
-  private void offerAnswers(Actions actions, Attempt attempt, Ref<?> asker, boolean owed) {
-    Ballot ballot = ballots.get(attempt);
+  private void offerAnswers(Actions actions, Ballot ballot, boolean castable, Ref<?> asker) {
+    Attempt attempt = ballot.attempt;
+    boolean owed = ballot.askers.get(asker);
     String about = asker + " about " + attempt;
     if (ballot.vote != null) {
       Steps.willIf(owed, actions, "tell " + about, context -> tell(attempt, asker, context));
     } else {
-      boolean due = ballot.challenged || !ballot.castable;
+      boolean due = ballot.challenged || !castable;
       Steps.willIf(due, actions, "refuse " + about, context -> tell(attempt, asker, context));
     }
     if (asker.face().equals(Shard.CLIENT)
@@ -193,64 +218,66 @@ public final class ShardModel implements SharedModel<Object> {
 
   private void offerAging(Actions actions) {
     if (judge.generation() < lastGeneration) {
-      actions.mishap("grow older", _ -> change(contents, judge.older()));
+      actions.mishap("grow older", _ -> change(judge.older(), _ -> true));
     }
-    new TreeMap<>(contents.ids())
-        .forEach(
-            (id, dated) -> {
-              if (judge.mayForget(dated.generation())) {
-                Judge next = judge.forgetting(dated.outcome());
-                actions.may("forget id " + id, _ -> change(contents.without(id), next));
-              }
+    for (Bytes id : actions.among(Bytes.class, contents.ids.keys())) {
+      Contents.Dated dated = contents.ids.get(id);
+      if (judge.mayForget(dated.generation())) {
+        actions.may(
+            "forget id " + id,
+            _ -> {
+              contents.ids.remove(id);
+              change(judge.forgetting(dated.outcome()), part -> part.claim().isPresent());
             });
+      }
+    }
   }
 
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
   private Optional<Vote> commutingVote(Part part, boolean writes) {
     Vote vote = contents.vote(part, judge);
-    var held = new ArrayList<Contents.Held>();
-    undecided().forEach(attempt -> held.add(ballots.get(attempt).held));
-    held.add(new Contents.Held(part, judge, vote, writes && vote instanceof Vote.Yes));
-    return contents.allCommute(held) ? Optional.of(vote) : Optional.empty();
+    var newcomer = new Held(part, judge, vote, writes && vote instanceof Vote.Yes);
+    return Optional.of(vote).filter(_ -> Commuting.mayJoin(newcomer, held.values(), contents));
   }
 
-  /** Follows every change that bears on what may be voted or read. */
-  private void reconsider() {
-    queries.look(part -> commutingVote(part, false));
-    ballots.forEach(
-        (attempt, ballot) ->
-            ballot.castable =
-                ballot.vote == null
-                    && ballot.prepare != null
-                    && attempt.stamp() >= watermarks.sealedBelow()
-                    && commutingVote(ballot.prepare.part(), true).isPresent());
+  /** Whether a vote that is no refusal could be cast now. */
+  private boolean isCastable(Ballot ballot) {
+    return ballot.vote == null
+        && ballot.prepare != null
+        && ballot.attempt.stamp() >= watermarks.sealedBelow()
+        && commutingVote(ballot.prepare.part(), true).isPresent();
+  }
+
+  /** Follows every change that bears on what may be read. */
+  private void look(Predicate<Part> affected) {
+    queries.look(affected, part -> commutingVote(part, false));
   }
 
   private void cast(Attempt attempt, Ballot ballot) {
     Vote vote = contents.vote(ballot.prepare.part(), judge);
     ballot.vote = vote;
     if (!(vote instanceof Vote.No)) {
-      ballot.held = new Contents.Held(ballot.prepare.part(), judge, vote, vote instanceof Vote.Yes);
+      held.put(attempt, new Held(ballot.prepare.part(), judge, vote, vote instanceof Vote.Yes));
       if (ballot.prepare.slots().size() == 1) {
         decide(attempt, true);
       }
     }
-    reconsider();
   }
 
   private void decide(Attempt attempt, boolean commit) {
-    Ballot ballot = ballots.get(attempt);
-    Contents after = commit ? contents.committing(ballot.held) : contents;
-    ballot.held = null;
-    ballot.fellows.clear();
-    queries.surveys().forEach(survey -> survey.decided(attempt, contents, after));
-    change(after, judge);
+    Held vote = held.remove(attempt);
+    ballots.get(attempt).fellows.clear();
+    Collection<Survey> surveys = queries.surveys();
+    if (commit) {
+      contents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(attempt, key, flips)));
+    }
+    surveys.forEach(survey -> survey.decided(attempt));
+    look(vote::overlaps);
   }
 
-  private void change(Contents nextContents, Judge nextJudge) {
-    contents = nextContents;
-    judge = nextJudge;
-    reconsider();
+  private void change(Judge next, Predicate<Part> affected) {
+    judge = next;
+    look(affected);
   }
 
   private void tell(Attempt attempt, Ref<?> asker, Context context) {
@@ -263,14 +290,17 @@ public final class ShardModel implements SharedModel<Object> {
   private void forget(Attempt attempt, Ref<?> asker, Context context) {
     Ballot ballot = ballots.get(attempt);
     watermarks.seal(attempt.stamp() + 1);
-    reconsider();
     ballot.askers.put(asker, false);
     context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, ballot.slot));
     hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
   }
 
   private Ballot ballot(Attempt attempt, int slot, Ref<?> asker) {
-    Ballot ballot = ballots.computeIfAbsent(attempt, _ -> new Ballot(attempt, slot));
+    Ballot ballot = ballots.get(attempt);
+    if (ballot == null) {
+      ballot = new Ballot(attempt, slot);
+      ballots.put(attempt, ballot);
+    }
     Require.ofSender(ballot.slot == slot, "an attempt has one part on a shard");
     ballot.askers.put(asker, true);
     watermarks.saw(attempt);
@@ -286,7 +316,7 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   private long oldestUndecidedStamp() {
-    return undecided().isEmpty() ? Long.MAX_VALUE : undecided().getFirst().stamp();
+    return held.isEmpty() ? Long.MAX_VALUE : held.firstKey().stamp();
   }
 
   private boolean owns(Part part) {

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -50,8 +51,8 @@ final class Watermarks {
     settledBelow.merge(settled.shard(), settled.below(), Math::max);
   }
 
-  List<Long> marks() {
-    return List.copyOf(marks);
+  Collection<Long> marks() {
+    return marks;
   }
 
   long sealedBelow() {
@@ -67,26 +68,21 @@ final class Watermarks {
         .allMatch(it -> settledBelow.getOrDefault(it.shard(), 0L) > attempt.stamp());
   }
 
-  void offer(
-      Actions actions, List<Integer> nodes, long oldestUndecidedStamp, Runnable afterSealing) {
-    if (!marks.isEmpty() && !fellows().isEmpty()) {
+  void offer(Actions actions, List<Integer> nodes, long oldestUndecidedStamp) {
+    if (!marks.isEmpty() && map.ranges().size() > 1) {
       actions.mishap("ask for a seal", context -> askForSeal(nodes, context));
     }
-    askers.forEach(
-        (below, waiting) -> {
-          if (below <= oldestUndecidedStamp) {
-            waiting.forEach(
-                (asker, owed) -> offerAnswer(actions, below, asker, owed, afterSealing));
-          }
-        });
+    for (long below : actions.among(Long.class, askers.keySet())) {
+      if (below <= oldestUndecidedStamp) {
+        askers.get(below).forEach((asker, owed) -> offerAnswer(actions, below, asker, owed));
+      }
+    }
   }
 
-  private void offerAnswer(
-      Actions actions, long below, Ref<Fellow.Message> asker, boolean owed, Runnable afterSealing) {
+  private void offerAnswer(Actions actions, long below, Ref<Fellow.Message> asker, boolean owed) {
     Consumer<Context> answer =
         context -> {
           seal(below);
-          afterSealing.run();
           askers.get(below).put(asker, false);
           context.send(asker, new Fellow.Settled(shard, below));
         };
@@ -95,7 +91,9 @@ final class Watermarks {
 
   private void askForSeal(List<Integer> nodes, Context context) {
     ShardMap.Owner fellow = context.choose(fellows());
-    var seal = new Fellow.Seal(context.choose(marks()), Fellow.at(context.choose(nodes), shard));
+    var seal =
+        new Fellow.Seal(
+            context.choose(List.copyOf(marks)), Fellow.at(context.choose(nodes), shard));
     context.send(Fellow.at(context.choose(fellow.nodes()), fellow.shard()), seal);
   }
 
