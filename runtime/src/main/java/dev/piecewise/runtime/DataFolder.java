@@ -1,17 +1,16 @@
 package dev.piecewise.runtime;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DamagedDisk;
+import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.DiskStore;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.disk.RocksStore;
+import dev.piecewise.runtime.disk.Scrubber;
 import dev.piecewise.runtime.disk.SharedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,40 +22,113 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's folder: its lock, whose it is, and the stores that its bindings need. */
+/**
+ * A node's folder: its lock, whose it is, and the stores that its bindings need.
+ *
+ * <p>A store that is damaged anywhere is set aside whole, and only while no machine runs. So all
+ * that machines ever see of damage is a crash, and then an empty disk.
+ */
 final class DataFolder implements AutoCloseable {
-  private static final String FORMAT = "format 1";
+  private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final String LOG = "log";
+  private static final String TABLE = "table";
+
+  private interface Opener {
+    DiskStore open(Path store) throws IOException;
+  }
 
   private final Path folder;
+  private final boolean replicated;
+  private final Health health;
+  private final Ownership ownership;
   private final Map<Storage, DiskStore> stores = new EnumMap<>(Storage.class);
   private FileChannel lock;
+  private Scrubber scrubber;
+  private volatile boolean verified;
+  private boolean warned;
 
-  DataFolder(
-      NodeSettings settings, List<Binding> bindings, Codec codec, Consumer<Throwable> onFailure) {
+  DataFolder(NodeSettings settings, List<Binding> bindings, Codec codec, Health health) {
     folder = settings.folder;
+    replicated = settings.replicated;
+    this.health = health;
+    ownership = new Ownership(folder, "node " + settings.id + " of cluster " + settings.cluster);
     try {
       Folders.create(folder);
       lock();
-      claim("node " + settings.id + " of cluster " + settings.cluster);
+      ownership.claim(
+          Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
       List<Storage> needed = bindings.stream().map(Binding::storage).toList();
       if (needed.contains(Storage.SHARED_LOG)) {
         stores.put(
             Storage.SHARED_LOG,
-            new SharedLog(folder.resolve("log"), settings.sharedLog(), codec, onFailure));
+            open(LOG, store -> new SharedLog(store, settings.sharedLog(), codec, health::fail)));
       }
       if (needed.contains(Storage.ROCKS_DB)) {
         stores.put(
             Storage.ROCKS_DB,
-            new RocksStore(folder.resolve("table"), settings.rocksDb(), codec, onFailure));
+            open(TABLE, store -> new RocksStore(store, settings.rocksDb(), codec, health::fail)));
       }
     } catch (IOException | RuntimeException e) {
       close();
       throw switch (e) {
         case StartRefused refused -> refused;
-        case DamagedDisk _ -> new StartRefused(folder + " is damaged: " + e.getMessage() + ".", e);
-        default -> new StartRefused("Cannot use " + folder + ": " + e + ".", e);
+        case DamagedDisk damage -> new StartRefused(irreparable(damage), e);
+        default -> new StartRefused("Cannot use " + folder + ": " + Folders.explain(e) + ".", e);
       };
+    }
+  }
+
+  private DiskStore open(String name, Opener opener) throws IOException {
+    try {
+      return opener.open(folder.resolve(name));
+    } catch (DamagedDisk damage) {
+      if (!replicated) {
+        throw damage;
+      }
+      setAside(damage);
+      return opener.open(folder.resolve(name));
+    }
+  }
+
+  private void setAside(DamagedDisk damage) throws IOException {
+    new Remains(folder).add(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
+  }
+
+  private String irreparable(DamagedDisk damage) {
+    return "%s is damaged (%s) and no other node has a copy, so it is left as it is: restore it from a backup."
+        .formatted(folder, damage.getMessage());
+  }
+
+  void startScrubbing() {
+    scrubber = new Scrubber(this::scrub, health::fail);
+  }
+
+  /** Whether every checksum has been seen to hold since the start. */
+  boolean isVerified() {
+    return verified;
+  }
+
+  private void scrub(Scrubber.Reader reader) throws IOException {
+    try {
+      for (DiskStore store : stores.values()) {
+        store.verify(reader);
+      }
+      ownership.mend();
+      verified = true;
+      health.mark("runtime: scrub passes");
+    } catch (DamagedDisk damage) {
+      verified = false;
+      if (replicated) {
+        throw damage;
+      }
+      // Stopping would repair nothing, and the rows that are still good may be wanted.
+      if (!warned) {
+        log.warn(irreparable(damage));
+      }
+      warned = true;
     }
   }
 
@@ -68,23 +140,6 @@ final class DataFolder implements AutoCloseable {
       }
     } catch (OverlappingFileLockException e) {
       throw new StartRefused(folder + " is in use by another node in this process.", e);
-    }
-  }
-
-  private void claim(String owner) throws IOException {
-    Path file = folder.resolve("owner");
-    if (!Files.exists(file)) {
-      Path draft = folder.resolve("owner.draft");
-      Files.write(draft, List.of(FORMAT, owner), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-      Files.move(draft, file, ATOMIC_MOVE);
-      Folders.force(folder);
-    }
-    List<String> lines = Files.readAllLines(file);
-    if (lines.size() != 2 || !lines.getFirst().equals(FORMAT)) {
-      throw new StartRefused(folder + " is in a format that this version cannot read.");
-    }
-    if (!lines.getLast().equals(owner)) {
-      throw new StartRefused(folder + " belongs to " + lines.getLast() + ", not " + owner + ".");
     }
   }
 
@@ -107,7 +162,26 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() {
-    stores.values().forEach(DiskStore::close);
+    if (scrubber != null) {
+      scrubber.close();
+    }
+    for (DiskStore store : stores.values()) {
+      try {
+        store.close();
+      } catch (RuntimeException e) {
+        // A last flush only saves the next start some time.
+        if (DiskFault.behind(e).isEmpty()) {
+          throw e;
+        }
+      }
+    }
+    try {
+      if (replicated && health.diskFault() instanceof DamagedDisk damage) {
+        setAside(damage);
+      }
+    } catch (IOException e) {
+      log.warn("Cannot set damage aside, so the next start must find it again: {}.", e.toString());
+    }
     try {
       if (lock != null) {
         lock.close();

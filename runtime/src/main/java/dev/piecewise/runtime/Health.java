@@ -1,5 +1,6 @@
 package dev.piecewise.runtime;
 
+import dev.piecewise.runtime.disk.DiskFault;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ final class Health {
   private final Consumer<Throwable> onFailure;
   private final Map<String, LongAdder> marks = new ConcurrentHashMap<>();
   private final AtomicBoolean ended = new AtomicBoolean();
+  private volatile Throwable diskFault;
 
   Health(Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
@@ -36,11 +38,21 @@ final class Health {
   void fail(Throwable cause) {
     if (ended.compareAndSet(false, true)) {
       try {
-        log.error("This node is stopping", cause);
+        diskFault = DiskFault.behind(cause).orElse(null);
+        if (diskFault != null) {
+          log.warn("This node is stopping for its disk: {}.", diskFault.getMessage());
+        } else {
+          log.error("This node is stopping", cause);
+        }
       } finally {
         onFailure.accept(cause);
       }
     }
+  }
+
+  /** What the disk did to stop the node, or null. */
+  Throwable diskFault() {
+    return diskFault;
   }
 
   void end() {

@@ -21,13 +21,14 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
  * One node of a cluster: {@link #open} it, {@link #prepare} disks if the cluster is being founded,
  * and {@link #start} its machines. From then on any thread may call any method.
  *
- * <p>If a handler throws or a disk fails, the process halts.
+ * <p>If a handler throws or a disk fails, it stops: see {@link NodeSettings#onFailure}.
  */
 public final class Node implements AutoCloseable {
   private static final Bytes AFTER_EVERY_KEY = Bytes.wrap(filled(1024, (byte) 0xff));
@@ -48,7 +49,7 @@ public final class Node implements AutoCloseable {
     id = settings.id;
     health = new Health(settings.onFailure);
     directory = new Directory(bindings);
-    folder = new DataFolder(settings, bindings, codec, health::fail);
+    folder = new DataFolder(settings, bindings, codec, health);
     arrivals = new Arrivals(directory, health);
     network = new Network(settings.network(), codec, arrivals);
     recorder = settings.recording.map(scope -> record(scope, codec));
@@ -62,7 +63,7 @@ public final class Node implements AutoCloseable {
   /**
    * Locks the folder and recovers its disks.
    *
-   * @throws StartRefused if the folder is in use, damaged or another node's
+   * @throws StartRefused if the folder is in use, another node's, or damaged beyond repair
    */
   public static Node open(NodeSettings settings, Codec codec, List<Binding> bindings) {
     return new Node(settings, codec, bindings);
@@ -106,6 +107,7 @@ public final class Node implements AutoCloseable {
       throw new StartRefused(e.getMessage(), e);
     }
     directory.create(roots).forEach(Node::launch);
+    folder.startScrubbing();
     arrivals.open(lanes.all(), this::isCongested);
   }
 
@@ -172,7 +174,8 @@ public final class Node implements AutoCloseable {
     if (cell == null) {
       return CompletableFuture.failedFuture(notRunning(machine));
     }
-    var found = new CompletableFuture<Object>();
+    // A node that has failed never looks.
+    var found = new CompletableFuture<Object>().orTimeout(1, TimeUnit.MINUTES);
     CompletableFuture<R> result = found.thenApply(type::cast).thenApply(reader);
     Runnable look =
         () -> {
@@ -204,6 +207,11 @@ public final class Node implements AutoCloseable {
    */
   public boolean isCongested() {
     return lanes.anyIsCongested() || folder.isCongested();
+  }
+
+  /** Whether every checksum in the folder has been seen to hold since the start. */
+  public boolean isVerified() {
+    return folder.isVerified();
   }
 
   /** Whether the last attempt to reach a peer failed. */

@@ -23,6 +23,7 @@ public final class NodeSettings {
   Optional<Scope> recording = Optional.empty();
   int eventLoops = 1;
   int storageThreads = 1;
+  boolean replicated;
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
 
   private Duration patience = Duration.ofMillis(200);
@@ -97,6 +98,15 @@ public final class NodeSettings {
    */
   public NodeSettings onFailure(Consumer<Throwable> handler) {
     onFailure = handler;
+    return this;
+  }
+
+  /**
+   * Whether other nodes have copies of all that this one stores. If so, a damaged store is set
+   * aside, and its machines start on empty disks. If not, it is left alone and the start refused.
+   */
+  public NodeSettings replicated(boolean elsewhere) {
+    replicated = elsewhere;
     return this;
   }
 

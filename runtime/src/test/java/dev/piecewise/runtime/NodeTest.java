@@ -166,8 +166,11 @@ class NodeTest {
     assertRefused(stage.settings("cluster", 1, "node0"), "belongs to node 0");
     Files.writeString(folder.resolve("node0/log/0000000000000000.log"), "nonsense");
     assertRefused(stage.settings(0), "is damaged");
-    Files.writeString(folder.resolve("node0/owner"), "format 2\n");
+    Files.writeString(folder.resolve("node0/owner"), "[a8706f3e] format 3 [a8706f3e]\n");
     assertRefused(stage.settings(0), "format");
+    Files.writeString(folder.resolve("node0/owner"), "nonsense");
+    Files.delete(folder.resolve("node0/owner.copy"));
+    assertRefused(stage.settings(0), "no readable file named owner");
   }
 
   private void assertRefused(NodeSettings settings, String reason) {

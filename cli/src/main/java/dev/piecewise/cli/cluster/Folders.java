@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 
 /** Files and folders on the operator's machine. */
 public final class Folders {
@@ -25,13 +24,7 @@ public final class Folders {
 
   /** Deletes a folder with all that is in it, if it exists. */
   public static void erase(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (var paths = Files.walk(folder)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
+    dev.piecewise.runtime.disk.Folders.erase(folder);
   }
 
   static ClusterConfig readConfig(Path file) {

@@ -4,6 +4,7 @@ import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.server.node.Keeper;
 import dev.piecewise.store.server.node.StoreNode;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -104,7 +105,7 @@ public final class NodeCommand implements Callable<Integer> {
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
-    StoreNode.start(config, id, data);
+    Keeper.keep(data, onFailure -> StoreNode.start(config, id, data, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
     if (untilEndOfInput) {

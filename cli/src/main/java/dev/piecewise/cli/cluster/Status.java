@@ -51,7 +51,8 @@ public record Status(List<Node> nodes, List<Shard> shards, Integer directoryLead
   }
 
   public boolean allHealthy() {
-    return count(Health.HEALTHY) == shards.size();
+    return count(Health.HEALTHY) == shards.size()
+        && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING);
   }
 
   public long ledBy(int node) {

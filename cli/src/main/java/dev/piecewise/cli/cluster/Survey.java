@@ -109,7 +109,7 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
       return new Status.Node(id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0);
     }
-    Life life = report.replicas().stream().allMatch(Replica::caughtUp) ? Life.UP : Life.RECOVERING;
+    Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
         id, client, peer, report.pid(), report.data(), life, report.coordinated());
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.disk;
 
 import dev.piecewise.machine.Disk;
+import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -24,6 +25,13 @@ public interface DiskStore extends AutoCloseable {
 
   /** Whether writes are arriving faster than the device takes them. */
   boolean isCongested();
+
+  /**
+   * Reads all that is durable, while the disks are in use.
+   *
+   * @throws DamagedDisk if any of it is missing or has changed
+   */
+  void verify(Scrubber.Reader reader) throws IOException;
 
   /** No disk may be in use. */
   @Override

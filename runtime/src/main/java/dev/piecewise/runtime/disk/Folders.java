@@ -1,13 +1,22 @@
 package dev.piecewise.runtime.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
 
 /** A synced file survives a power cut only if the names that lead to it do. */
 public final class Folders {
+  private static final int PROBE_BYTES = 4 << 20;
+
   private Folders() {}
 
   /** Creates a folder and any missing parents, durably. */
@@ -18,6 +27,43 @@ public final class Folders {
       Files.createDirectories(folder);
       force(parent);
     }
+  }
+
+  /** Deletes a folder with all that is in it, if it exists. */
+  public static void erase(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (var paths = Files.walk(folder)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  /** Throws unless the folder's disk has some room, and syncs what is written there. */
+  public static void probe(Path folder) throws IOException {
+    create(folder);
+    Path file = folder.resolve("probe");
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (var zeros = ByteBuffer.allocate(PROBE_BYTES); zeros.hasRemaining(); ) {
+        channel.write(zeros);
+      }
+      channel.force(true);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Says what went wrong with a file. Some exceptions say only which file it was. */
+  public static String explain(Exception failure) {
+    return switch (failure) {
+      case AccessDeniedException e -> "there is no permission for " + e.getFile();
+      case FileAlreadyExistsException e -> e.getFile() + " is not a folder";
+      case NoSuchFileException e -> e.getFile() + " does not exist";
+      case NotDirectoryException e -> e.getFile() + " is not a folder";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
   }
 
   public static void force(Path folder) throws IOException {

@@ -1,16 +1,25 @@
 package dev.piecewise.runtime.disk;
 
+import java.util.List;
+import java.util.Properties;
+import java.util.function.Consumer;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
@@ -31,7 +40,17 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
 
-  RocksOptions(RocksStore.Settings settings) {
+  private final AbstractEventListener errors;
+
+  RocksOptions(RocksStore.Settings settings, Consumer<Throwable> onFailure) {
+    // Otherwise a failed compaction would show only at a later write, or be tried again.
+    errors =
+        new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
+          @Override
+          public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+            onFailure.accept(RocksStore.failure(new RocksDBException(status)));
+          }
+        };
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.5);
     // Indexes and filters are charged to the cache, in pieces so that a miss on one is cheap.
     var tables =
@@ -45,7 +64,9 @@ final class RocksOptions implements AutoCloseable {
             .setPinTopLevelIndexAndFilter(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     database =
-        new Options()
+        withFileChecksums()
+            .setListeners(List.of(errors))
+            .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
             .setWriteBufferSize(settings.memtableBytes())
@@ -69,9 +90,20 @@ final class RocksOptions implements AutoCloseable {
             .setKeepLogFileNum(4);
   }
 
+  /** The manifest then has a checksum of each whole file, for {@link RocksFiles} to verify. */
+  private static Options withFileChecksums() {
+    var properties = new Properties();
+    properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+    try (var whole = DBOptions.getDBOptionsFromProps(properties);
+        var family = new ColumnFamilyOptions()) {
+      return new Options(whole, family);
+    }
+  }
+
   @Override
   public void close() {
     database.close();
+    errors.close();
     writing.close();
     flushing.close();
     bloom.close();

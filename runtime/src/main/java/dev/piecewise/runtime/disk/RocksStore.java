@@ -4,6 +4,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.rocksdb.util.Environment;
 
 /**
  * The disks of many machines in one RocksDB, each under a prefix. Any call may block.
@@ -35,6 +37,7 @@ public final class RocksStore implements DiskStore {
    */
   public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
 
+  private final Path folder;
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
   private final RocksOptions options;
@@ -54,10 +57,10 @@ public final class RocksStore implements DiskStore {
     this.codec = codec;
     encoders = ThreadLocal.withInitial(codec::newEncoder);
     Folders.create(folder);
-    // Left to itself, every killed process would leave a copy of the library in the temp folder.
-    NativeLibraryLoader.getInstance().loadLibrary(folder.toAbsolutePath().toString());
-    RocksDB.loadLibrary();
-    options = new RocksOptions(settings);
+    this.folder = folder;
+    RocksFiles.verifyBeforeOpening(folder);
+    loadLibrary(folder.toAbsolutePath());
+    options = new RocksOptions(settings, onFailure);
     try {
       database = RocksDB.open(options.database, folder.toString());
     } catch (RocksDBException e) {
@@ -65,6 +68,16 @@ public final class RocksStore implements DiskStore {
       throw failure(e);
     }
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
+  }
+
+  /**
+   * Left to itself, every killed process would leave a copy of the library in the temp folder. Nor
+   * may one stay here, where damage to it would be damage to running code.
+   */
+  private static synchronized void loadLibrary(Path folder) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    RocksDB.loadLibrary();
+    Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
   @Override
@@ -85,6 +98,11 @@ public final class RocksStore implements DiskStore {
   @Override
   public boolean isCongested() {
     return false;
+  }
+
+  @Override
+  public void verify(Scrubber.Reader reader) throws IOException {
+    RocksFiles.verify(database, folder, reader);
   }
 
   private void flushOnRequest(Duration pause) throws InterruptedException, RocksDBException {
@@ -114,8 +132,8 @@ public final class RocksStore implements DiskStore {
   }
 
   static RuntimeException failure(RocksDBException e) {
-    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
-        ? new DamagedDisk("the table is damaged: " + e.getMessage(), e)
+    return DiskFault.has(e, Status.Code.Corruption)
+        ? DamagedDisk.inTable(e.getMessage(), e)
         : new IllegalStateException("the table's storage failed: " + e.getMessage(), e);
   }
 }

@@ -5,10 +5,12 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -46,6 +48,9 @@ final class Segment {
   /** Where the next block goes. */
   private volatile long end = PAGE_BYTES;
 
+  /** Where the last block that was read back begins. */
+  private long lastRead = PAGE_BYTES;
+
   private Segment(FileChannel file, long sequence, long salt, long previousEnd) {
     this.file = file;
     this.sequence = sequence;
@@ -57,12 +62,20 @@ final class Segment {
   static Segment format(Path path, long sequence, long previousEnd) throws IOException {
     FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
     var segment = new Segment(file, sequence, salts.nextLong(), previousEnd);
-    ByteBuffer header = ByteBuffer.allocate(PAGE_BYTES).position(Integer.BYTES);
-    header.putInt(FORMAT_VERSION).putLong(sequence).putLong(segment.salt).putLong(previousEnd);
-    header.putInt(0, checksum(header.array(), Integer.BYTES, HEADER_BYTES));
-    segment.write(header.clear(), 0);
-    segment.force();
+    try {
+      segment.write(segment.header(), 0);
+      segment.force();
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
     return segment;
+  }
+
+  private ByteBuffer header() {
+    ByteBuffer header = ByteBuffer.allocate(PAGE_BYTES).position(Integer.BYTES);
+    header.putInt(FORMAT_VERSION).putLong(sequence).putLong(salt).putLong(previousEnd);
+    return header.putInt(0, checksum(header.array(), Integer.BYTES, HEADER_BYTES)).clear();
   }
 
   static Segment open(Path path) throws IOException {
@@ -107,8 +120,47 @@ final class Segment {
     if (block.getInt(CHECKSUM_AT) != checksum(block.array(), LENGTH_AT, (int) length)) {
       return null;
     }
+    lastRead = start;
     end = start + padded((int) length);
     return new Stored(block.getLong(OLDEST_AT), block);
+  }
+
+  /**
+   * Makes the last block that was read durable. It may be only in the page cache, and if its sync
+   * failed, the kernel takes those pages for saved until they are written again.
+   */
+  void secureLastBlock() throws IOException {
+    write(read(lastRead, (int) Math.max(0, Math.min(end, file.size()) - lastRead)), lastRead);
+    force();
+  }
+
+  /** Whether a stream of this file has its header, and whole blocks up to a past {@link #end}. */
+  boolean isWholeIn(InputStream bytes, long limit) throws IOException {
+    byte[] page = new byte[PAGE_BYTES];
+    if (bytes.readNBytes(page, 0, PAGE_BYTES) < PAGE_BYTES
+        || !Arrays.equals(page, 0, HEADER_BYTES, header().array(), 0, HEADER_BYTES)) {
+      return false;
+    }
+    ByteBuffer header = ByteBuffer.wrap(page);
+    for (long position = PAGE_BYTES; position < limit; position += PAGE_BYTES) {
+      bytes.readNBytes(page, 0, PAGE_BYTES);
+      int expected = header.getInt(CHECKSUM_AT);
+      long left = (long) BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT);
+      if (header.getLong(0) != stampAt(position)
+          || left < BLOCK_HEADER_BYTES
+          || left > limit - position) {
+        return false;
+      }
+      var checksum = new CRC32C();
+      checksum.update(page, LENGTH_AT, (int) Math.min(left, PAGE_BYTES) - LENGTH_AT);
+      for (left -= PAGE_BYTES; left > 0; left -= PAGE_BYTES, position += PAGE_BYTES) {
+        checksum.update(page, 0, (int) Math.min(left, bytes.readNBytes(page, 0, PAGE_BYTES)));
+      }
+      if ((int) checksum.getValue() != expected) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

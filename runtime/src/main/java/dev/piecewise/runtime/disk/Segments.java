@@ -3,8 +3,10 @@ package dev.piecewise.runtime.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
@@ -65,8 +67,7 @@ final class Segments {
       if (newest().hasLaterBlock()) {
         throw damageAtEndOf(newest());
       }
-      // After a kill, what was just read may still be only in the page cache.
-      newest().force();
+      newest().secureLastBlock();
     }
     extend();
   }
@@ -113,9 +114,32 @@ final class Segments {
     long sequence = previous == null ? 0 : previous.sequence() + 1;
     Path spare = spares.poll();
     Path path = spare != null ? spare : pathOf(sequence, SPARE);
-    chain.add(Segment.format(path, sequence, previous == null ? 0 : previous.end()));
-    Files.move(path, pathOf(sequence, LIVE), ATOMIC_MOVE);
+    Segment segment = Segment.format(path, sequence, previous == null ? 0 : previous.end());
+    try {
+      Files.move(path, pathOf(sequence, LIVE), ATOMIC_MOVE);
+    } catch (IOException e) {
+      segment.close();
+      throw e;
+    }
+    chain.add(segment);
     Folders.force(folder);
+  }
+
+  /** A segment may be retired and its file reused while it is read, which is no damage. */
+  void verify(Scrubber.Reader reader) throws IOException {
+    for (Segment segment : List.copyOf(chain)) {
+      Path path = pathOf(segment.sequence(), LIVE);
+      long end = segment.end();
+      boolean whole;
+      try (InputStream bytes = reader.open(path)) {
+        whole = segment.isWholeIn(bytes, end);
+      } catch (NoSuchFileException _) {
+        whole = false;
+      }
+      if (!whole && chain.contains(segment)) {
+        throw new DamagedDisk(path + " is missing or has changed");
+      }
+    }
   }
 
   /** Gives up the oldest segment, which a durable block must have declared unneeded. */

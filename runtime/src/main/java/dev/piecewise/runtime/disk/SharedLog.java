@@ -76,11 +76,14 @@ public final class SharedLog implements DiskStore {
   }
 
   @Override
+  public void verify(Scrubber.Reader reader) throws IOException {
+    segments.verify(reader);
+  }
+
+  @Override
   public void close() {
     cleaner.finish();
-    if (!writing.hasFailed()) {
-      cleaning.join();
-    }
+    cleaning.joinOrInterruptAfter(writing);
     log.finish();
     writing.join();
     try {

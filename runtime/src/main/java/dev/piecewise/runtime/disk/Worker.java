@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.disk;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** A store's background thread. Whatever it throws is fatal to the node. */
@@ -20,6 +21,8 @@ final class Worker {
                 () -> {
                   try {
                     job.run();
+                  } catch (InterruptedException _) {
+                    failed = true;
                   } catch (Throwable e) {
                     failed = true;
                     onFailure.accept(e);
@@ -30,6 +33,19 @@ final class Worker {
 
   boolean hasFailed() {
     return failed;
+  }
+
+  /** Like {@link #join}, for a job that may be waiting for another, which may fail meanwhile. */
+  void joinOrInterruptAfter(Worker other) {
+    try {
+      while (!thread.join(Duration.ofMillis(10))) {
+        if (other.hasFailed()) {
+          thread.interrupt();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   void join() {

@@ -69,7 +69,7 @@ final class Admin {
     return CompletableFuture.failedFuture(new IllegalArgumentException(reason));
   }
 
-  private NodeReport report() {
+  NodeReport report() {
     List<Supplier<NodeReport.Replica>> looks = shards.stream().map(this::lookAt).toList();
     Map<String, Long> marks = node.marks();
     return new NodeReport(
@@ -79,6 +79,7 @@ final class Admin {
         folder.toString(),
         marks.getOrDefault("coordinated", 0L),
         marks.getOrDefault("elected", 0L),
+        node.isVerified(),
         Usage.now(),
         looks.stream().map(Supplier::get).toList(),
         marks);

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param identity see {@link ClusterConfig#identity}
  * @param coordinated the transactions that its coordinators have answered
  * @param elections the elections that its replicas have won
+ * @param verified whether every checksum in its folder has been seen to hold since its start
  * @param marks how often its machines took each named branch
  */
 public record NodeReport(
@@ -19,9 +20,15 @@ public record NodeReport(
     String data,
     long coordinated,
     long elections,
+    boolean verified,
     Usage usage,
     List<Replica> replicas,
     Map<String, Long> marks) {
+  /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */
+  public boolean hasRecovered() {
+    return verified && replicas.stream().allMatch(Replica::caughtUp);
+  }
+
   /**
    * This node's copy of one shard.
    *

@@ -3,6 +3,7 @@ package dev.piecewise.store.server.node;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.replication.Replication;
@@ -16,6 +17,9 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * One node of the store. Whatever stops it from starting is a {@link StartRefused}, with one
@@ -26,13 +30,14 @@ public final class StoreNode implements AutoCloseable {
   private final Path folder;
   private final Wiring wiring;
   private final Node node;
+  private Admin admin;
   private FrontDoor door;
 
-  private StoreNode(ClusterConfig config, int id, Path folder) {
+  private StoreNode(ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
-    this.node = Node.open(settings(id), Wiring.codec(), wiring.bindings());
+    this.node = Node.open(settings(id).onFailure(onFailure), Wiring.codec(), wiring.bindings());
   }
 
   /**
@@ -41,7 +46,7 @@ public final class StoreNode implements AutoCloseable {
    */
   public static void found(ClusterConfig config, int id, Path folder) {
     requireEmpty(folder);
-    try (var founder = new StoreNode(config, id, folder)) {
+    try (var founder = new StoreNode(config, id, folder, _ -> Runtime.getRuntime().halt(1))) {
       for (ShardMap.Owner shard : founder.wiring.shards()) {
         founder.node.prepare(
             Log.REPLICA.at(id, shard.name()), Replication.foundingRows(shard.nodes()));
@@ -49,9 +54,13 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  /** Recovers whatever the folder holds, which may be nothing, and serves until closed. */
-  public static StoreNode start(ClusterConfig config, int id, Path folder) {
-    var started = new StoreNode(config, id, folder);
+  /**
+   * Recovers whatever the folder holds, which may be nothing, and serves until it is closed or
+   * fails. A {@link Keeper} knows what to do then.
+   */
+  public static StoreNode start(
+      ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
+    var started = new StoreNode(config, id, folder, onFailure);
     try {
       started.serve();
       return started;
@@ -64,7 +73,7 @@ public final class StoreNode implements AutoCloseable {
   private void serve() {
     node.start(wiring.machines());
     Address address = config.node(node.id()).client();
-    var admin = new Admin(config, folder, node, wiring.shards());
+    admin = new Admin(config, folder, node, wiring.shards());
     var settings =
         new DoorSettings(
             address.resolve(),
@@ -79,6 +88,15 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
+  /** False too if it cannot say, having failed. */
+  boolean hasRecovered() {
+    return CompletableFuture.supplyAsync(admin::report, Thread.ofVirtual()::start)
+        .thenApply(NodeReport::hasRecovered)
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> false)
+        .join();
+  }
+
   @Override
   public void close() {
     if (door != null) {
@@ -91,6 +109,7 @@ public final class StoreNode implements AutoCloseable {
     Map<Integer, InetSocketAddress> peers = new HashMap<>();
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
+        .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
         .storageThreads(wiring.eventLoops())
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
@@ -107,7 +126,8 @@ public final class StoreNode implements AutoCloseable {
             folder + " is not empty: erase it first, but only if its cluster has never served.");
       }
     } catch (IOException failure) {
-      throw new StartRefused("Cannot use " + folder + ": " + failure + ".", failure);
+      throw new StartRefused(
+          "Cannot use " + folder + ": " + Folders.explain(failure) + ".", failure);
     }
   }
 }

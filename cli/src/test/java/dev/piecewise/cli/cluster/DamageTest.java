@@ -1,0 +1,150 @@
+package dev.piecewise.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.cluster.Status.Life;
+import dev.piecewise.runtime.Remains;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes whose files rot or refuse writes. Nobody helps them, and nothing is lost. */
+class DamageTest {
+  private static final int SHARDS = 4;
+
+  /** In the header of a log's first block, or among a table's rows or a manifest's records. */
+  private static final int TELLING_BYTE = 4096 + 9;
+
+  @TempDir Path dir;
+
+  /** At the end no node has its first table, so all that the audit reads has been copied. */
+  @Test
+  void eachNodeInTurnFindsItsDamageAndIsRepairedUnderLoad() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, SHARDS, "--save-every", "40");
+        var load = new Background(cluster)) {
+      load.awaitCommits();
+      load.awaitCommits();
+
+      cluster.kill(0);
+      flipAll(cluster.data(0), "");
+      cluster.start(0);
+      awaitRepair(cluster, 0, "log", "table");
+
+      long pid = cluster.status().nodes().get(1).pid();
+      flipAll(cluster.data(1), ".log");
+      awaitRepair(cluster, 1, "log");
+      flipAll(cluster.data(1), ".sst");
+      awaitRepair(cluster, 1, "table");
+      assertThat(cluster.status().nodes().get(1).pid()).isEqualTo(pid);
+
+      cluster.kill(2);
+      flipAll(cluster.data(2), ".sst");
+      cluster.start(2);
+      cluster.awaitHealthy();
+      assertThat(logOf(2)).as("healthy only once repaired").contains("table.damaged-1 aside");
+      awaitRepair(cluster, 2, "table");
+
+      load.awaitCommits();
+      load.stopAndAudit();
+    }
+  }
+
+  @Test
+  void aNodeThatCannotWriteStepsAsideAndComesBackByItself() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, SHARDS);
+        var load = new Background(cluster)) {
+      // Neither the next segment of the log nor a trial write can be made where a folder is.
+      List<Path> obstacles =
+          List.of(
+              cluster.data(0).resolve("log/%016x.spare".formatted(2)),
+              cluster.data(0).resolve("probe"));
+      for (Path obstacle : obstacles) {
+        Files.createDirectories(obstacle.resolve("occupant"));
+      }
+      try (var client = cluster.connect(1)) {
+        for (int megabyte = 0; megabyte < 20; megabyte++) {
+          client.call("SET", "large", "x".repeat(1 << 20));
+        }
+      }
+      cluster.await("it waits", _ -> logOf(0).contains("until the disk is well"));
+      assertThat(cluster.status().nodes().getFirst().state()).isEqualTo(Life.DOWN);
+      load.awaitCommits();
+
+      for (Path obstacle : obstacles) {
+        Folders.erase(obstacle);
+      }
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      load.awaitCommits();
+      load.stopAndAudit();
+    }
+  }
+
+  @Test
+  void theOnlyCopyIsLeftAsItIs() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      try (var client = cluster.connect(0)) {
+        client.call("SET", "kept", "yes");
+      }
+      flipAll(cluster.data(0), ".log");
+      cluster.await("it warns", _ -> logOf(0).contains("no other node has a copy"));
+      assertThat(cluster.status().nodes().getFirst().state()).isEqualTo(Life.RECOVERING);
+      cluster.kill(0);
+      cluster.run("start", 0).isRefused("restore it from a backup");
+
+      flipAll(cluster.data(0), ".log");
+      cluster.start(0);
+      cluster.awaitHealthy();
+      try (var client = cluster.connect(0)) {
+        assertThat(client.call("GET", "kept").toString()).contains("yes");
+      }
+    }
+  }
+
+  private void awaitRepair(TestCluster cluster, int node, String... stores) throws IOException {
+    for (String store : stores) {
+      String news = store + ".damaged-1 is deleted";
+      cluster.await(news, _ -> logOf(node).contains(news));
+    }
+    cluster.awaitHealthy();
+    assertThat(new Remains(cluster.data(node)).list()).isEmpty();
+  }
+
+  private String logOf(int node) {
+    try {
+      return Files.readString(new ClusterFolder(dir).log(node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Flips a bit in each file with this ending. Doing it again undoes it. */
+  private static void flipAll(Path data, String ending) throws IOException {
+    for (Path folder : List.of(data, data.resolve("log"), data.resolve("table"))) {
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path path : files.filter(each -> each.toString().endsWith(ending)).toList()) {
+          if (path.toFile().isFile() && path.toFile().length() > 0) {
+            flip(path);
+          }
+        }
+      }
+    }
+  }
+
+  private static void flip(Path path) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      long position = file.length() > TELLING_BYTE ? TELLING_BYTE : file.length() / 3;
+      file.seek(position);
+      int flipped = file.read() ^ 1;
+      file.seek(position);
+      file.write(flipped);
+    }
+  }
+}
