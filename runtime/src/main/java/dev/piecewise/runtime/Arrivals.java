@@ -1,6 +1,6 @@
 package dev.piecewise.runtime;
 
-import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.net.Network;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -29,12 +29,12 @@ final class Arrivals implements Network.Listener {
   }
 
   @Override
-  public void receive(Envelope envelope, int encodedBytes) {
-    Cell cell = directory.find(envelope.to());
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
+    Cell cell = directory.find(to);
     if (cell == null) {
       health.mark(Directory.UNDELIVERABLE);
     } else {
-      handover.add(cell.lane, new Input.Message(cell, envelope.message()), encodedBytes);
+      handover.add(cell.lane, new Input.Letter(cell, bytes, offset, length), length);
     }
   }
 

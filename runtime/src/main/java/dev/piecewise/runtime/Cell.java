@@ -188,10 +188,12 @@ final class Cell implements Context {
   public Disk disk() {
     if (disk == null) {
       Consumer<Object> synced = reminder -> lane.post(new Input.Synced(this, reminder));
-      disk =
-          address.isGenerated()
-              ? new MemoryDisk(synced)
-              : services.folder().disk(binding, address.name(), synced);
+      if (address.isGenerated()) {
+        disk = new MemoryDisk(synced);
+      } else {
+        Disk stored = services.folder().disk(binding, address.name(), synced);
+        disk = binding.storage() == Storage.SHARED_LOG ? new TurnDisk(stored, this) : stored;
+      }
     }
     return disk;
   }

@@ -151,13 +151,21 @@ final class DataFolder implements AutoCloseable {
     return store.disk(binding.main().name() + "/" + name, synced);
   }
 
+  void sync(Storage storage, Runnable done) {
+    stores.get(storage).sync(done);
+  }
+
   void awaitSync(Storage storage) {
     stores.get(storage).awaitSync();
   }
 
   boolean isCongested() {
-    DiskStore log = stores.get(Storage.SHARED_LOG);
-    return log != null && log.isCongested();
+    for (DiskStore store : stores.values()) {
+      if (store.isCongested()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

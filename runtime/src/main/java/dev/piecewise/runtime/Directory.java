@@ -29,9 +29,6 @@ final class Directory {
 
   Directory(List<Binding> all) {
     for (Binding binding : all) {
-      if (binding.storage() == Storage.ROCKS_DB && binding.pool() != Pool.STORAGE_THREADS) {
-        throw new IllegalArgumentException(binding.main() + " would block an event loop");
-      }
       for (Interface<?> face : binding.faces()) {
         if (bindings.put(face, binding) != null) {
           throw new IllegalArgumentException(face + " is bound twice");

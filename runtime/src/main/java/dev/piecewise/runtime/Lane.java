@@ -18,10 +18,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * until none is ready or the turn is used up, and only then passes on what they sent to other
  * threads and nodes. Between turns, an event loop serves its sockets.
  *
+ * <p>What a handler sends within the lane is handled before the next arrival is, while it is still
+ * in this core's cache.
+ *
  * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
  */
 final class Lane {
-  private static final int TURN_INPUTS = 512;
+  private static final int TURN_ARRIVALS = 256;
+  private static final int TURN_INPUTS = 8 * TURN_ARRIVALS;
 
   final EventExecutor executor;
   final Pool pool;
@@ -29,6 +33,7 @@ final class Lane {
   private final List<Lane> slower;
   private final Services services;
   private final Inbox inbox = new Inbox();
+  private final Queue<Input> arrived = new ArrayDeque<>();
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
   private final Timers timers = new Timers();
@@ -38,6 +43,7 @@ final class Lane {
   private final Outbox outbox;
   private final AtomicBoolean turnComing = new AtomicBoolean();
   private final Runnable turn = this::turn;
+  private List<Input> afterSync = new ArrayList<>();
   private Future<?> alarm;
   private long alarmNanos;
 
@@ -92,6 +98,11 @@ final class Lane {
     soon.add(reminder);
   }
 
+  /** One sync of the shared log, at the end of the turn, serves all who ask during it. */
+  void syncSharedLog(Input.Synced synced) {
+    afterSync.add(synced);
+  }
+
   void disarm(Reminder reminder) {
     if (reminder.heapIndex != Reminder.NOWHERE) {
       timers.remove(reminder);
@@ -122,20 +133,29 @@ final class Lane {
         return;
       }
       // Taking no more than a turn can handle leaves any backlog where it is measured.
-      inbox.drainTo(ready, TURN_INPUTS - ready.size());
+      inbox.drainTo(arrived, TURN_ARRIVALS - arrived.size());
       readyDueTimers();
       if (!runHandlers()) {
         return;
       }
+      startSync();
       handover.flush();
       outbox.flush();
       setAlarm();
       turnComing.set(false);
-      if (!ready.isEmpty() || !inbox.isEmpty()) {
+      if (!ready.isEmpty() || !arrived.isEmpty() || !inbox.isEmpty()) {
         askForTurn();
       }
     } catch (RuntimeException | Error e) {
       services.health().fail(e);
+    }
+  }
+
+  private void startSync() {
+    if (!afterSync.isEmpty()) {
+      List<Input> waiting = afterSync;
+      afterSync = new ArrayList<>();
+      services.folder().sync(Storage.SHARED_LOG, () -> post(waiting, 0));
     }
   }
 
@@ -154,10 +174,12 @@ final class Lane {
       if (services.health().hasEnded()) {
         return false;
       }
-      if (ready.isEmpty()) {
+      if (ready.isEmpty() && arrived.isEmpty()) {
         readySoon();
       }
-      Input input = ready.poll();
+      // Arrivals get some of every turn, even if machines here keep each other busy.
+      boolean arrivalIsDue = ready.isEmpty() || (handled == 0 && !arrived.isEmpty());
+      Input input = (arrivalIsDue ? arrived : ready).poll();
       if (input == null) {
         break;
       }
@@ -174,6 +196,12 @@ final class Lane {
   private void handle(Input input) {
     switch (input) {
       case Input.Message(Cell to, Object message) -> to.receive(message);
+      case Input.Letter(Cell to, byte[] bytes, int offset, int length) -> {
+        Envelope envelope = services.network().open(bytes, offset, length);
+        if (envelope != null) {
+          to.receive(envelope.message());
+        }
+      }
       case Reminder reminder -> reminder.cell.remindIfArmed(reminder);
       case Input.Synced(Cell to, Object reminder) -> to.remind(reminder);
       case Input.Start(Cell cell) -> cell.startIfNew();
@@ -219,7 +247,7 @@ final class Lane {
         timer != null && timer.deadlineNanos - now <= 0;
         timer = timers.earliest()) {
       timers.remove(timer);
-      ready.add(timer);
+      arrived.add(timer);
     }
   }
 

@@ -2,8 +2,8 @@ package dev.piecewise.runtime;
 
 /** The threads that a kind of machine runs on. */
 public enum Pool {
-  /** For machines that never wait. Client sockets can share these threads. */
+  /** For machines that hardly ever wait. Client sockets can share these threads. */
   EVENT_LOOPS,
-  /** For machines whose disk may block. */
+  /** For machines that often wait for a disk. What they exchange with the others changes cores. */
   STORAGE_THREADS
 }

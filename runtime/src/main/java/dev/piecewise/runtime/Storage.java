@@ -6,6 +6,6 @@ public enum Storage {
   NONE,
   /** Cheap, frequent syncs. Keys must fit in memory. */
   SHARED_LOG,
-  /** Any amount of data, and slow syncs. Needs {@link Pool#STORAGE_THREADS}. */
+  /** Any amount of data, and slow syncs. A read waits for the device if its row is not cached. */
   ROCKS_DB
 }

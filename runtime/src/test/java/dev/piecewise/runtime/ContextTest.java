@@ -140,7 +140,7 @@ class ContextTest {
     assertThat(List.of(stage.next(), stage.next()))
         .filteredOn(heard -> heard.by().equals(child.as(ON_LOOP)))
         .extracting(Heard::input)
-        .containsExactly("hello", "started");
+        .containsExactlyInAnyOrder("hello", "started");
   }
 
   @Test

@@ -63,6 +63,8 @@ record NodeProcess(ClusterFolder folder, int id) {
             .redirectOutput(Redirect.appendTo(folder.log(id).toFile()));
     // Not an argument: only the first 4 KiB of those can be read back.
     builder.environment().put("CLASSPATH", classPath());
+    // Huge pages for RocksDB too, as for the heap: a miss costs half as much or less.
+    builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     Process process = builder.start();
     Files.writeString(folder.pidFile(id), process.pid() + "\n");
 
@@ -78,7 +80,10 @@ record NodeProcess(ClusterFolder folder, int id) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ActiveProcessorCount=" + processors,
+                "-Xms512m",
                 "-Xmx2g",
+                "-XX:+UseTransparentHugePages",
+                "-XX:+UseCompactObjectHeaders",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10"));
     String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();

@@ -54,6 +54,10 @@ final class Catalog {
     }
   }
 
+  Entry entryFor(Class<?> type) {
+    return byType.get(type);
+  }
+
   Entry entryOf(Object value) {
     Entry entry = byType.get(value.getClass());
     if (entry == null) {

@@ -1,7 +1,9 @@
 package dev.piecewise.runtime.codec;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -18,10 +20,14 @@ import java.util.List;
 public final class Codec {
   private final Catalog catalog;
   private final Shape anyValue;
+  private final Shape references;
+  private final int envelopeNumber;
 
   private Codec(Catalog catalog) {
     this.catalog = catalog;
     this.anyValue = new OpenShape(catalog, Object.class);
+    this.references = catalog.entryFor(Ref.class).shape();
+    this.envelopeNumber = catalog.entryFor(Envelope.class).number();
   }
 
   /**
@@ -61,6 +67,25 @@ public final class Codec {
       Object value = anyValue.read(in, 0);
       in.checkLastTagWas(0);
       return value;
+    } catch (IOException e) {
+      throw new MalformedValue("not in the wire format", e);
+    }
+  }
+
+  /**
+   * Decodes no more of an {@link Envelope} than its address.
+   *
+   * @throws MalformedValue if the bytes do not begin as one does
+   */
+  public Ref<?> addressIn(byte[] bytes, int offset, int length) {
+    try {
+      CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
+      Shape.expectTag(in, Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
+      if (in.readFixed32() != envelopeNumber) {
+        throw new MalformedValue("not an envelope");
+      }
+      Shape.expectTag(in, Shape.FIRST_FIELD, references.wireType());
+      return (Ref<?>) references.read(in, 1);
     } catch (IOException e) {
       throw new MalformedValue("not in the wire format", e);
     }

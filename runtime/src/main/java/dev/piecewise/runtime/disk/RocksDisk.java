@@ -31,7 +31,7 @@ record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> fl
 
   @Override
   public void sync(Object reminder) {
-    rows.spill();
+    rows.seal();
     flusher.accept(reminder);
   }
 }

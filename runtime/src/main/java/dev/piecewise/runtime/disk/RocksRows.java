@@ -7,9 +7,12 @@ import dev.piecewise.runtime.codec.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -19,135 +22,183 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * One machine's rows in the node's RocksDB, behind a small write-back buffer. Rows that are written
- * again and again reach RocksDB once, and the rest reach it in key order, which is far cheaper.
+ * One machine's rows in the node's RocksDB, behind write-back buffers. Rows that are written again
+ * and again reach RocksDB once, and the rest reach it in key order, which is far cheaper.
  *
- * <p>The buffer is <em>spilled</em> whole, as one batch, and only between writes. So RocksDB always
- * holds a prefix of them.
+ * <p>A buffer is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
+ * the ones before it. So RocksDB always holds a prefix of the writes.
  */
 final class RocksRows {
-  private static final int MAX_DIRTY_ROWS = 512;
-  private static final int MAX_DIRTY_BYTES = 256 << 10;
-
-  /** No value encodes to nothing. */
-  private static final byte[] DELETED = new byte[0];
+  private static final int FULL_BYTES = 256 << 10;
+  private static final int SLACK_BYTES = 4 << 10;
+  private static final int MOST_RANGES = 16;
 
   private final RocksDB database;
   private final WriteOptions writing;
   private final Bytes prefix;
   private final Codec codec;
-  private final Map<Bytes, byte[]> dirty = new HashMap<>();
-  private long dirtyBytes;
+  private final Spiller spiller;
+  private final Object spilling = new Object();
 
-  RocksRows(RocksDB database, WriteOptions writing, String owner, Codec codec) {
+  /** The newest first. Each leaves only once RocksDB has it. */
+  private final Deque<Pending> sealed = new ConcurrentLinkedDeque<>();
+
+  private Pending open = new Pending(SLACK_BYTES);
+
+  RocksRows(RocksDB database, WriteOptions writing, String owner, Codec codec, Spiller spiller) {
     this.database = database;
     this.writing = writing;
     // UTF-8 never uses this byte, so no prefix begins another.
     this.prefix = Bytes.of(owner).concat(Bytes.wrap(new byte[] {(byte) 0xff}));
     this.codec = codec;
+    this.spiller = spiller;
   }
 
   synchronized Object get(Bytes key) {
+    byte[] value = open.find(key);
+    for (var older = sealed.iterator(); value == null && older.hasNext(); ) {
+      value = older.next().find(key);
+    }
     try {
-      byte[] value = dirty.get(key);
-      if (value == null) {
-        value = database.get(prefixed(key));
-      }
-      return value == null || value.length == 0 ? null : codec.decode(value);
+      value = value == null ? database.get(prefixed(key)) : value;
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
+    return value == null || value.length == 0 ? null : codec.decode(value);
   }
 
   synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
     if (from.compareTo(to) >= 0 || limit == 0) {
       return List.of();
     }
-    if (dirty.keySet().stream().anyMatch(key -> isWithin(key, from, to))) {
-      spill();
-    }
+    // Buffers first: one that is spilled meanwhile is then seen twice, and not missed.
+    NavigableMap<Bytes, byte[]> newer = pendingWithin(from, to);
     var rows = new ArrayList<Disk.Row>();
     try (var bound = new Slice(prefixed(to));
         var options = new ReadOptions();
-        RocksIterator each = database.newIterator(options.setIterateUpperBound(bound))) {
-      for (each.seek(prefixed(from)); each.isValid(); each.next()) {
-        byte[] key = each.key();
-        Bytes ownKey = Bytes.wrap(Arrays.copyOfRange(key, prefix.length(), key.length));
-        rows.add(new Disk.Row(ownKey, codec.decode(each.value())));
-        if (rows.size() >= limit) {
-          break;
+        RocksIterator stored = database.newIterator(options.setIterateUpperBound(bound))) {
+      for (stored.seek(prefixed(from)); stored.isValid() && rows.size() < limit; stored.next()) {
+        byte[] whole = stored.key();
+        Bytes key = Bytes.wrap(Arrays.copyOfRange(whole, prefix.length(), whole.length));
+        boolean replaced = newer.containsKey(key);
+        moveRows(newer.headMap(key, true), rows, limit);
+        if (!replaced && rows.size() < limit) {
+          rows.add(new Disk.Row(key, codec.decode(stored.value())));
         }
       }
       // Damage ends an iteration just as the last row does.
-      each.status();
+      stored.status();
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
+    moveRows(newer, rows, limit);
     return Collections.unmodifiableList(rows);
   }
 
-  synchronized void write(List<? extends Disk.Change> changes, Encoder encoder) {
-    var ranges = new ArrayList<Disk.DeleteRange>();
-    // Encoding may throw, and half a write must not stay behind for a later spill.
-    var values = new ArrayList<byte[]>(changes.size());
-    for (Disk.Change change : changes) {
-      values.add(change instanceof Disk.Put put ? encoder.encodeToArray(put.value()) : DELETED);
+  private NavigableMap<Bytes, byte[]> pendingWithin(Bytes from, Bytes to) {
+    var buffers = new ArrayList<>(sealed);
+    buffers.addFirst(open);
+    var rows = new TreeMap<Bytes, byte[]>();
+    if (buffers.stream()
+        .flatMap(buffer -> buffer.ranges().stream())
+        .anyMatch(range -> range.from().compareTo(to) < 0 && from.compareTo(range.to()) < 0)) {
+      seal();
+      spill();
+    } else {
+      buffers.reversed().forEach(buffer -> buffer.forEachWithin(from, to, rows::put));
     }
-    for (int i = 0; i < changes.size(); i++) {
-      switch (changes.get(i)) {
-        case Disk.Put put -> hold(put.key(), values.get(i));
-        case Disk.Delete delete -> hold(delete.key(), DELETED);
-        case Disk.DeleteRange range when range.from().compareTo(range.to()) < 0 -> {
-          dirty.keySet().removeIf(key -> isWithin(key, range.from(), range.to()));
-          ranges.add(range);
-        }
-        case Disk.DeleteRange _ -> {}
+    return rows;
+  }
+
+  private void moveRows(NavigableMap<Bytes, byte[]> source, List<Disk.Row> rows, int limit) {
+    while (!source.isEmpty() && rows.size() < limit) {
+      Map.Entry<Bytes, byte[]> row = source.pollFirstEntry();
+      if (row.getValue().length > 0) {
+        rows.add(new Disk.Row(row.getKey(), codec.decode(row.getValue())));
       }
     }
-    if (!ranges.isEmpty() || dirty.size() >= MAX_DIRTY_ROWS || dirtyBytes >= MAX_DIRTY_BYTES) {
-      spill(ranges);
+  }
+
+  synchronized void write(List<? extends Disk.Change> changes, Encoder encoder) {
+    int bytesBefore = open.bytes();
+    int rangesBefore = open.ranges().size();
+    try {
+      for (Disk.Change change : changes) {
+        hold(change, encoder);
+      }
+    } catch (RuntimeException e) {
+      // Half a write must not stay behind for a later spill.
+      open.undoSince(bytesBefore, rangesBefore);
+      throw e;
+    }
+    if (open.bytes() >= FULL_BYTES || open.ranges().size() >= MOST_RANGES) {
+      seal();
     }
   }
 
-  synchronized void spill() {
-    if (!dirty.isEmpty()) {
-      spill(List.of());
+  private void hold(Disk.Change change, Encoder encoder) {
+    switch (change) {
+      case Disk.Put(Bytes key, Object value) -> {
+        int length = encoder.encode(value);
+        open.add(key, encoder.array(), length);
+      }
+      case Disk.Delete(Bytes key) -> open.add(key, Pending.DELETED, 0);
+      case Disk.DeleteRange(Bytes from, Bytes to) -> {
+        if (from.compareTo(to) < 0) {
+          open.deleteRange(from, to);
+        }
+      }
     }
   }
 
-  /** The ranges go first: any dirty row within them was written after them. */
-  private void spill(List<Disk.DeleteRange> ranges) {
-    var rows = new ArrayList<>(dirty.entrySet());
-    rows.sort(Map.Entry.comparingByKey());
-    try (var batch = new WriteBatch()) {
-      for (Disk.DeleteRange range : ranges) {
+  /** Whatever the spiller is asked to do after this finds all the writes so far in RocksDB. */
+  synchronized void seal() {
+    if (open.isEmpty()) {
+      return;
+    }
+    int bytes = open.bytes();
+    sealed.addFirst(open);
+    open = new Pending(Math.min(bytes, FULL_BYTES) + SLACK_BYTES);
+    spiller.add(bytes + SLACK_BYTES, this::spill);
+    if (spiller.isFull()) {
+      spill();
+    }
+  }
+
+  private void spill() {
+    synchronized (spilling) {
+      for (Pending oldest; (oldest = sealed.peekLast()) != null; sealed.removeLast()) {
+        spill(oldest);
+      }
+    }
+  }
+
+  /** The ranges go first: any survivor within them was written after them. */
+  private void spill(Pending pending) {
+    try (var batch = new WriteBatch(pending.bytes())) {
+      for (Pending.Range range : pending.ranges()) {
         batch.deleteRange(prefixed(range.from()), prefixed(range.to()));
       }
-      for (Map.Entry<Bytes, byte[]> row : rows) {
-        if (row.getValue().length == 0) {
-          batch.delete(prefixed(row.getKey()));
-        } else {
-          batch.put(prefixed(row.getKey()), row.getValue());
-        }
-      }
+      pending.forEachSurvivor((key, value) -> add(batch, prefixed(key), value));
       database.write(writing, batch);
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
-    dirty.clear();
-    dirtyBytes = 0;
   }
 
-  private void hold(Bytes key, byte[] value) {
-    byte[] replaced = dirty.put(key, value);
-    dirtyBytes += value.length + (replaced == null ? key.length() : -replaced.length);
+  private static void add(WriteBatch batch, byte[] key, byte[] value) {
+    try {
+      if (value.length == 0) {
+        batch.delete(key);
+      } else {
+        batch.put(key, value);
+      }
+    } catch (RocksDBException e) {
+      throw RocksStore.failure(e);
+    }
   }
 
   private byte[] prefixed(Bytes key) {
     return prefix.concat(key).unwrap();
-  }
-
-  private static boolean isWithin(Bytes key, Bytes from, Bytes to) {
-    return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
   }
 }

@@ -37,6 +37,11 @@ public final class RocksStore implements DiskStore {
    */
   public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
 
+  /** A busy node flushes less often, since every small file costs each later read and merge. */
+  private static final int REST_PER_FLUSH = 50;
+
+  private static final int LONGEST_PAUSES = 6;
+
   private final Path folder;
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
@@ -45,6 +50,7 @@ public final class RocksStore implements DiskStore {
   private final Map<String, RocksRows> owners = new ConcurrentHashMap<>();
   private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
+  private final Spiller spiller;
   private final Worker flushing;
 
   /**
@@ -67,6 +73,7 @@ public final class RocksStore implements DiskStore {
       options.close();
       throw failure(e);
     }
+    spiller = new Spiller(onFailure);
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 
@@ -83,21 +90,25 @@ public final class RocksStore implements DiskStore {
   @Override
   public Disk disk(String owner, Consumer<Object> synced) {
     RocksRows rows =
-        owners.computeIfAbsent(owner, _ -> new RocksRows(database, options.writing, owner, codec));
+        owners.computeIfAbsent(
+            owner, _ -> new RocksRows(database, options.writing, owner, codec, spiller));
     return new RocksDisk(
-        rows, encoders::get, reminder -> waiters.add(() -> synced.accept(reminder)));
+        rows, encoders::get, reminder -> flushSealed(() -> synced.accept(reminder)));
   }
 
   @Override
   public void sync(Runnable done) {
-    owners.values().forEach(RocksRows::spill);
-    waiters.add(done);
+    owners.values().forEach(RocksRows::seal);
+    flushSealed(done);
   }
 
-  /** A stalled write blocks its thread, and shows as that thread's backlog. */
+  private void flushSealed(Runnable done) {
+    spiller.add(0, () -> waiters.add(done));
+  }
+
   @Override
   public boolean isCongested() {
-    return false;
+    return spiller.isCongested();
   }
 
   @Override
@@ -106,24 +117,29 @@ public final class RocksStore implements DiskStore {
   }
 
   private void flushOnRequest(Duration pause) throws InterruptedException, RocksDBException {
+    long pauseNanos;
     do {
       List<Runnable> batch = new ArrayList<>(List.of(waiters.take()));
       waiters.drainTo(batch);
+      long startNanos = System.nanoTime();
       database.flush(options.flushing);
+      long restNanos = (System.nanoTime() - startNanos) * REST_PER_FLUSH;
+      pauseNanos = Math.clamp(restNanos, pause.toNanos(), LONGEST_PAUSES * pause.toNanos());
       batch.forEach(Runnable::run);
-    } while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS));
+    } while (!closing.await(pauseNanos, TimeUnit.NANOSECONDS));
   }
 
   /** Flushes too, so that the next start has less to replay. */
   @Override
   public void close() {
+    owners.values().forEach(RocksRows::seal);
+    boolean spilled = spiller.finish();
     closing.countDown();
     waiters.add(() -> {});
     flushing.join();
     try (options;
         database) {
-      if (!flushing.hasFailed()) {
-        owners.values().forEach(RocksRows::spill);
+      if (spilled && !flushing.hasFailed()) {
         database.flush(options.flushing);
       }
     } catch (RocksDBException e) {

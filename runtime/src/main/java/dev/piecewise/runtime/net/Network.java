@@ -3,6 +3,7 @@ package dev.piecewise.runtime.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
@@ -10,6 +11,7 @@ import dev.piecewise.runtime.net.Outbox.Parcel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -53,8 +55,11 @@ public final class Network implements AutoCloseable {
     /** Whether there is room for more messages. If not, they are dropped. */
     boolean hasRoom();
 
-    /** Takes a message, which need not be passed on before {@link #flush}. */
-    void receive(Envelope envelope, int encodedBytes);
+    /**
+     * Takes a message, which need not be passed on before {@link #flush}. It is for the thread that
+     * will handle it to {@link #open}: objects made on another core cost a cache miss each.
+     */
+    void receive(Ref<?> to, byte[] bytes, int offset, int length);
 
     void flush();
 
@@ -72,10 +77,9 @@ public final class Network implements AutoCloseable {
   private final EventLoop loop = Transport.newGroup(1, "network").next();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
-  private final byte[] scratch = new byte[Frames.FULL_BYTES];
   private CausalClock clock = CausalClock.NONE;
   private boolean flushScheduled;
-  private long nextComplaintNanos = System.nanoTime();
+  private volatile long nextComplaintNanos = System.nanoTime();
 
   public Network(Settings settings, Codec codec, Listener listener) {
     this.settings = settings;
@@ -189,10 +193,8 @@ public final class Network implements AutoCloseable {
       return;
     }
     flushSoon();
-    int end = messages.readableBytes();
-    byte[] bytes = end <= scratch.length ? scratch : new byte[end];
+    byte[] bytes = ByteBufUtil.getBytes(messages);
     int base = messages.readerIndex();
-    messages.getBytes(base, bytes, 0, end);
     while (messages.isReadable()) {
       int length = messages.readInt();
       int offset = messages.readerIndex() - base;
@@ -201,17 +203,31 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  /** A message from a newer version may be unreadable. Losing it is what a remote link may do. */
   private void deliver(byte[] bytes, int offset, int length) {
     try {
-      if (codec.decode(bytes, offset, length) instanceof Envelope envelope && fits(envelope)) {
-        listener.receive(envelope, length);
-        return;
-      }
+      listener.receive(codec.addressIn(bytes, offset, length), bytes, offset, length);
     } catch (MalformedValue e) {
-      if (mayComplain()) {
-        log.warn("Dropping a message: {}", e.getMessage());
+      drop(e.getMessage());
+    }
+  }
+
+  /** Decodes what the listener was given, on any thread. Null if it has to be dropped. */
+  public Envelope open(byte[] bytes, int offset, int length) {
+    try {
+      if (codec.decode(bytes, offset, length) instanceof Envelope envelope && fits(envelope)) {
+        return envelope;
       }
+      drop("it does not fit its address");
+    } catch (MalformedValue e) {
+      drop(e.getMessage());
+    }
+    return null;
+  }
+
+  /** A message from a newer version may be unreadable. Losing it is what a remote link may do. */
+  private void drop(String reason) {
+    if (mayComplain()) {
+      log.warn("Dropping a message: {}", reason);
     }
     count("runtime: unreadable messages");
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Damage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
@@ -19,6 +20,7 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -157,8 +159,8 @@ class LinkTest implements Network.Listener {
   }
 
   @Override
-  public void receive(Envelope envelope, int encodedBytes) {
-    received.add(envelope);
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
+    Optional.ofNullable(network.open(bytes, offset, length)).ifPresent(received::add);
   }
 
   @Override

@@ -27,6 +27,6 @@ public record TableSettings(
   /** Production settings, except for how many commands come between syncs. */
   public static TableSettings savingEvery(long commands) {
     return new TableSettings(
-        commands, 32 << 20, Duration.ofSeconds(30), 512 << 10, Duration.ofSeconds(1), 5);
+        commands, 32 << 20, Duration.ofSeconds(30), 128 << 10, Duration.ofSeconds(1), 5);
   }
 }

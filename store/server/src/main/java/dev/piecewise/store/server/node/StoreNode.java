@@ -111,7 +111,6 @@ public final class StoreNode implements AutoCloseable {
     return new NodeSettings(config.identity(), id, folder, peers)
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
-        .storageThreads(wiring.eventLoops())
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
         .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));
   }

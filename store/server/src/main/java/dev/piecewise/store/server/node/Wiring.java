@@ -4,7 +4,6 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Binding;
-import dev.piecewise.runtime.Pool;
 import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.log.Log;
@@ -66,7 +65,7 @@ final class Wiring {
             .placedWith("shard"),
         bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
             .storing(Storage.ROCKS_DB)
-            .on(Pool.STORAGE_THREADS),
+            .placedWith("shard"),
         bind(
                 Participant.INTERFACES,
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
