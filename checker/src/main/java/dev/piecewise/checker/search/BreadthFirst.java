@@ -94,6 +94,7 @@ final class BreadthFirst {
           writers.add(expander.writer);
           for (int index;
               !session.crew.isStopped() && (index = nextBlock.getAndIncrement()) < level.size(); ) {
+            session.allowance.takeTurn();
             session.allowance.requireTime();
             if (index % BLOCKS_BETWEEN_HEAP_READINGS == 0) {
               session.allowance.requireHeap();

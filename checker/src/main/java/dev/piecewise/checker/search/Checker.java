@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
@@ -21,8 +22,17 @@ import java.util.StringJoiner;
 
 /** Runs one check, and says honestly how far it got. */
 public final class Checker {
+  private static final int SCOUTS = 256;
+  private static final int SCOUTS_STEPS = 200;
+  private static final int SCOUTS_MESSAGES = 50;
+
   private final Check check;
   private final Options options;
+
+  /** Null unless it shares its time with other checks. */
+  private final Turns.Share share;
+
+  private final Runnable onViolation;
   private Session session;
   private BreadthFirst pass;
   private long states;
@@ -32,24 +42,38 @@ public final class Checker {
   private final StringJoiner covered = new StringJoiner("; ");
 
   private String caveat = "";
+  private boolean hasScouted;
 
   public Checker(Check check, Options options) {
+    this(check, options, null, () -> {});
+  }
+
+  /** A check of an {@link Agenda}, which is told of a violation before its trace is shortened. */
+  Checker(Check check, Options options, Turns.Share share, Runnable onViolation) {
+    this.share = share;
+    this.onViolation = onViolation;
     this.check = check;
     this.options = options;
   }
 
   public Result run() {
     try (var crew = new Crew(options)) {
-      session = new Session(check, options, crew);
+      session = new Session(check, options, crew, new Allowance(options, share));
       Verdict verdict = crew.supervise(this::search);
       List<String> missing = session.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
       summarize(null);
       session.allowance.liftTimeLimit();
+      if (found.violation.kind() != Violation.Kind.UNREACHED) {
+        onViolation.run();
+      }
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
     } catch (GaveUp gaveUp) {
+      if (gaveUp.steps == null && hasScouted) {
+        return unfinished(gaveUp.getMessage());
+      }
       summarize(gaveUp.getMessage());
       session.allowance.liftTimeLimit();
       return result(
@@ -63,6 +87,7 @@ public final class Checker {
   }
 
   private Verdict search() {
+    session.allowance.takeTurn();
     Search last = check.search();
     if (last.bounds().most(Bounds.Limit.CRASHES) > 0 && session.wiring.crashes.isEmpty()) {
       covered.add("no node can crash");
@@ -79,6 +104,9 @@ public final class Checker {
       caveat = search.caveat();
       covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
       return Verdict.SAMPLED;
+    }
+    if (share != null) {
+      scout(last.bounds(), starts);
     }
     exhaust(last.bounds(), starts);
     // Everything after a few sampled starts is still only a sample of the whole.
@@ -98,6 +126,30 @@ public final class Checker {
       throw new Counterexample(neverReaches(List.of(stage.goal().name())), List.of());
     }
     return search.found();
+  }
+
+  /**
+   * An exhaustive search that the clock may end has seen only shallow states, so some random runs
+   * go first. They leave out the bounds on messages, which only keep the states few.
+   */
+  private void scout(Bounds bounds, List<History> starts) {
+    Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
+    var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
+    new DeepSearch(session, scouts, starts, null, 0).run();
+    hasScouted = true;
+  }
+
+  /** An exhaustive search that was cut short is a sample, and says which bounds it did finish. */
+  private Result unfinished(String why) {
+    covered.add(sampled());
+    summarize("its exhaustive search " + why);
+    List<String> missing = session.coverage.missing();
+    return missing.isEmpty() ? result(Verdict.SAMPLED, null, null) : notYet(missing);
+  }
+
+  private Result notYet(List<String> missing) {
+    covered.add("ran out of time before reaching " + String.join(", ", missing));
+    return result(Verdict.INCONCLUSIVE, null, null);
   }
 
   private void exhaust(Bounds target, List<History> starts) {
@@ -158,8 +210,7 @@ public final class Checker {
     if (check.search() instanceof Search.Deep deep
         ? session.schedules.sum() < deep.runs()
         : check.search().samples() && session.allowance.isTimed()) {
-      covered.add("ran out of time before reaching " + String.join(", ", missing));
-      return result(Verdict.INCONCLUSIVE, null, null);
+      return notYet(missing);
     }
     return result(Verdict.VIOLATED, neverReaches(missing), null);
   }
@@ -188,7 +239,7 @@ public final class Checker {
         storedBytes,
         session.schedules.sum(),
         session.steps.sum(),
-        session.allowance.elapsedSeconds(),
+        share == null ? session.allowance.elapsedSeconds() : share.usedSeconds(),
         session.coverage.cutBy(),
         covered.toString(),
         Optional.ofNullable(violation),

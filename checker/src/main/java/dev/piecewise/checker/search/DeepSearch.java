@@ -62,7 +62,7 @@ final class DeepSearch {
   }
 
   void run() {
-    boolean timed = session.allowance.isTimed() && goal == null;
+    boolean timed = session.allowance.isTimed() && goal == null && session.check.search().samples();
     long runs = timed ? Long.MAX_VALUE : search.runs();
     int each = Math.clamp(search.runs() / LEAST_CAMPAIGNS, 1, LONGEST_CAMPAIGN);
     var nextCampaign = new AtomicLong();
@@ -82,6 +82,7 @@ final class DeepSearch {
   }
 
   private boolean isOver() {
+    session.allowance.takeTurn();
     return session.crew.isStopped()
         || session.allowance.isTimeUp()
         || (goal != null && found.size() >= wanted);

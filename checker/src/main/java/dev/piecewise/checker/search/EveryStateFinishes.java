@@ -79,6 +79,7 @@ final class EveryStateFinishes {
         source.forEach(
             origin,
             () -> {
+              session.allowance.takeTurn();
               session.allowance.requireTime();
               Worker.whereabouts(step -> Lists.plus(path(), step));
               walk();

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
@@ -35,7 +36,7 @@ public final class Replayer {
   public static Replay replay(Check check, Trace trace, Options options) {
     var replayer = new Replayer(trace);
     try (var crew = new Crew(options)) {
-      var session = new Session(check, options, crew);
+      var session = new Session(check, options, crew, new Allowance(options));
       crew.supervise(() -> replayer.run(session));
       return replayer.end(
           Replay.Outcome.HELD, null, "Every step is as it was, and nothing goes wrong any more.");

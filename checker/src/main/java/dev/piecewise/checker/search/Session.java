@@ -27,13 +27,13 @@ final class Session {
   final LongAdder steps = new LongAdder();
   private volatile Acceptor acceptor;
 
-  Session(Check check, Options options, Crew crew) {
+  Session(Check check, Options options, Crew crew, Allowance allowance) {
     this.check = check;
     this.options = options;
     this.crew = crew;
     wiring = Wiring.of(check);
     coverage = new Coverage(check);
-    allowance = new Allowance(options);
+    this.allowance = allowance;
     acceptor = check.model().isPresent() ? new Acceptor(wiring, allowance, coverage) : null;
   }
 

@@ -26,7 +26,15 @@ public final class Allowance {
   private final long startNanos = System.nanoTime();
   private volatile Duration time;
 
+  /** Null if the search has its threads to itself. */
+  private volatile Turns.Share share;
+
   public Allowance(Options options) {
+    this(options, null);
+  }
+
+  public Allowance(Options options, Turns.Share share) {
+    this.share = share;
     time = options.time();
   }
 
@@ -39,7 +47,22 @@ public final class Allowance {
   }
 
   public boolean isTimeUp() {
-    return time != null && System.nanoTime() - startNanos > time.toNanos();
+    Duration limit = time;
+    return (limit != null && System.nanoTime() - startNanos > limit.toNanos()) || isCalledOff();
+  }
+
+  /** Whether another search has found what all were looking for. */
+  public boolean isCalledOff() {
+    Turns.Share shared = share;
+    return shared != null && shared.isStopped();
+  }
+
+  /** Waits while other searches have the cores. The caller must hold no lock. */
+  public void takeTurn() {
+    Turns.Share shared = share;
+    if (shared != null && Thread.currentThread() instanceof Worker worker) {
+      shared.take(worker);
+    }
   }
 
   public void requireTime() {
@@ -58,6 +81,7 @@ public final class Allowance {
   /** Writing down a violation takes what it takes. */
   public void liftTimeLimit() {
     time = null;
+    share = null;
   }
 
   public void requireHeap() {

@@ -51,7 +51,14 @@ public final class Crew implements AutoCloseable {
    * @throws Counterexample if a handler hangs
    */
   public <T> T supervise(Supplier<T> task) {
-    Future<T> future = pool.submit(task::get);
+    Future<T> future = pool.submit(
+            () -> {
+              try {
+                return task.get();
+              } finally {
+                Worker.rest();
+              }
+            });
     var ticks = new IdentityHashMap<Activation, Integer>();
     while (true) {
       try {
@@ -97,6 +104,10 @@ public final class Crew implements AutoCloseable {
           } catch (RuntimeException | Error e) {
             failure.compareAndSet(null, e);
             stopped = true;
+          } finally {
+            if (copies > 1) {
+              Worker.rest();
+            }
           }
         };
     List<? extends Future<?>> others =
@@ -131,6 +142,7 @@ public final class Crew implements AutoCloseable {
   @Override
   public void close() {
     stopped = true;
+    workers.forEach(Worker::endTurn); // A handler that hangs would keep its turn for ever.
     pool.shutdownNow();
   }
 }

@@ -13,10 +13,28 @@ public final class Worker extends Thread {
   /** The steps that led to the running handler. Its own step is passed in, if it is a real one. */
   volatile Function<Step, List<Step>> whereabouts = _ -> List.of();
 
+  /** Null unless cores are shared, and this thread has had one. */
+  volatile Turns.Turn turn;
+
   Worker(Runnable task) {
     super(null, task, "piecewise-search", STACK_BYTES);
     // A handler that never returns cannot be stopped, and must not keep the JVM alive.
     setDaemon(true);
+  }
+
+  void endTurn() {
+    Turns.Turn ending = turn;
+    turn = null;
+    if (ending != null) {
+      ending.end();
+    }
+  }
+
+  /** For a thread that is about to wait, or has no more to do. */
+  static void rest() {
+    if (currentThread() instanceof Worker worker) {
+      worker.endTurn();
+    }
   }
 
   static void enter(Activation activation) {

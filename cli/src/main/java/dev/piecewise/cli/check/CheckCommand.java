@@ -1,5 +1,6 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.search.Agenda;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,11 +27,6 @@ import picocli.CommandLine.Parameters;
 /** Runs the proof plan, or some checks. */
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
 public final class CheckCommand implements Callable<Integer> {
-  /**
-   * Exhaustive searches go first, and may take this much of the time if deep ones are to follow.
-   */
-  private static final double EXHAUSTIVE_SHARE = 0.85;
-
   @Parameters(
       paramLabel = "NAME",
       description = "A check, a plan, or the first part of checks' names.")
@@ -39,9 +35,12 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--time",
       description =
-          "The time for all checks together, such as 60s. Deep searches use it up. Without it each"
-              + " check runs as declared.")
+          "The time for all checks together, such as 60s. They take turns until it is up, or one is"
+              + " violated. Without it each check runs as declared, one after another.")
   private Duration time;
+
+  @Option(names = "--keep-going", description = "With --time: go on after a violation.")
+  private boolean keepGoing;
 
   @Option(names = "--threads", description = "Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -120,6 +119,10 @@ public final class CheckCommand implements Callable<Integer> {
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
     document.put("verdict", verdict);
+    ProcessHandle.current()
+        .info()
+        .totalCpuDuration()
+        .ifPresent(cpu -> document.put("cpu_seconds", cpu.toMillis() / 1e3));
     ArrayNode checks = document.putArray("checks");
     results.forEach(result -> describe(result, checks.addObject()));
     if (code == Exit.HELD) {
@@ -138,32 +141,32 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
-    List<Catalogue.Entry> ordered =
-        selected.stream()
-            .sorted(Comparator.comparing(entry -> entry.check().search().samples()))
-            .toList();
-    long deep = ordered.stream().filter(entry -> entry.check().search().samples()).count();
-    long start = System.nanoTime();
-    var results = new ArrayList<Result>();
-    for (Catalogue.Entry entry : ordered) {
-      Options options =
-          Options.standard()
-              .threads(threads)
-              .seed(seed)
-              .traces(traces)
-              .suite(entry.suite())
-              .progress(line -> System.err.println("  " + line));
-      if (time != null) {
-        long used = System.nanoTime() - start;
-        long nanos =
-            entry.check().search().samples()
-                ? (time.toNanos() - used) / (ordered.size() - results.size())
-                : (long) (time.toNanos() * (deep == 0 ? 1 : EXHAUSTIVE_SHARE)) - used;
-        options = options.time(Duration.ofNanos(Math.max(0, nanos)));
+    Options options = Options.standard().threads(threads).seed(seed).traces(traces);
+    if (time == null) {
+      Options talkative = options.progress(line -> System.err.println("  " + line));
+      var results = new ArrayList<Result>();
+      for (Catalogue.Entry entry : selected) {
+        results.add(entry.check().run(talkative.suite(entry.suite())));
+        say(results.getLast().report());
       }
-      results.add(entry.check().run(options));
-      say(results.getLast().report());
+      return results;
     }
+    List<Agenda.Item> items =
+        selected.stream()
+            .map(entry -> new Agenda.Item(entry.check(), options.suite(entry.suite())))
+            .toList();
+    List<Result> results =
+        new Agenda(items, threads, time, keepGoing)
+            .run(
+                result -> {
+                  if (result.verdict() != Verdict.VIOLATED) {
+                    say(result.report());
+                  }
+                });
+    // Violations come last, where they are seen.
+    results.stream()
+        .filter(result -> result.verdict() == Verdict.VIOLATED)
+        .forEach(result -> say(result.report()));
     return results;
   }
 

@@ -1,0 +1,87 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.step.Turns;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/**
+ * Runs many checks in one span of time. Nobody knows which of them would find a bug, so all run at
+ * once and take {@link Turns}: a bug that costs its check a second is found in the first second of
+ * every check. Time that exhaustive searches leave over goes to the deep ones.
+ */
+public final class Agenda {
+  /** A state costs an exhaustive search less than a step costs a deep one, but tells less. */
+  private static final double EXHAUSTIVE_WEIGHT = 0.4;
+
+  /** How many exhaustive searches may be at their memory limit together. */
+  private static final int LARGE_SEARCHES = 4;
+
+  /** A check, and how to run it. Its threads, time and memory are those of the whole agenda. */
+  public record Item(Check check, Options options) {}
+
+  private final List<Item> items;
+  private final Duration time;
+  private final Turns turns;
+  private final Runnable onViolation;
+  private final long startNanos = System.nanoTime();
+  private final int deep;
+
+  /**
+   * Starts the clock.
+   *
+   * @param keepGoing whether the other checks go on once one is violated
+   */
+  public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing) {
+    this.items = items;
+    this.time = time;
+    turns = new Turns(threads);
+    onViolation = keepGoing ? () -> {} : turns::stop;
+    deep = (int) items.stream().filter(item -> item.check.search().samples()).count();
+  }
+
+  /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
+  public List<Result> run(Consumer<Result> listener) {
+    var results = new ArrayList<CompletableFuture<Result>>();
+    try (var supervisors = Executors.newCachedThreadPool()) {
+      for (Item item : items) {
+        results.add(CompletableFuture.supplyAsync(() -> run(item, listener), supervisors));
+      }
+    }
+    try {
+      return results.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException wrapper) {
+      throw wrapper.getCause() instanceof RuntimeException cause ? cause : wrapper;
+    }
+  }
+
+  private Result run(Item item, Consumer<Result> listener) {
+    boolean samples = item.check.search().samples();
+    Options all = item.options;
+    // A search is quickest for its cores on one thread, so it has only enough to keep them busy.
+    int threads = Math.ceilDiv(all.threads() * (samples ? 2 : 1), samples ? deep : items.size());
+    Options own =
+        all.threads(Math.min(threads, all.threads()))
+            .time(time.minusNanos(System.nanoTime() - startNanos))
+            .memoryBytes(
+                all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
+    Turns.Share share = turns.new Share(samples ? 1 : EXHAUSTIVE_WEIGHT);
+    try {
+      Result result = new Checker(item.check, own, share, onViolation).run();
+      synchronized (this) {
+        listener.accept(result);
+      }
+      return result;
+    } catch (RuntimeException | Error failure) {
+      turns.stop();
+      throw failure;
+    }
+  }
+}
