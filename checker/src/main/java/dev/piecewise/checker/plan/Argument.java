@@ -1,5 +1,6 @@
 package dev.piecewise.checker.plan;
 
+import java.util.HashMap;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
@@ -29,6 +30,11 @@ public final class Argument {
   private final Set<Identity> whole = new LinkedHashSet<>();
   private final Set<Identity> assumed = new HashSet<>();
   private final Map<Identity, List<Check>> discharges = new LinkedHashMap<>();
+
+  /** Without this, each model would be traced again along every chain of checks beneath it. */
+  private final Map<Identity, Set<Identity>> traced = new HashMap<>();
+
+  private final Map<Check, List<Identity>> partsOfChecks = new HashMap<>();
 
   public Argument(Plan plan) {
     this.plan = plan;
@@ -67,7 +73,7 @@ public final class Argument {
   }
 
   private List<Identity> partsOf(Check check) {
-    return partsOf(check.surrounding(check.subject()));
+    return partsOfChecks.computeIfAbsent(check, _ -> partsOf(check.surrounding(check.subject())));
   }
 
   /** The pieces of the whole that a part takes the place of. */
@@ -78,6 +84,8 @@ public final class Argument {
           part, via);
     } else if (whole.contains(part)) {
       return Set.of(part);
+    } else if (traced.containsKey(part)) {
+      return traced.get(part);
     } else if (!discharges.containsKey(part)) {
       if (assumed.contains(part)) {
         return Set.of();
@@ -102,6 +110,7 @@ public final class Argument {
       }
       pieces = these;
     }
+    traced.put(part, pieces);
     return pieces;
   }
 
