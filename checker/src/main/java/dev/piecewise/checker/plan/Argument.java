@@ -1,6 +1,5 @@
 package dev.piecewise.checker.plan;
 
-import java.util.HashMap;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
@@ -11,6 +10,7 @@ import dev.piecewise.checker.module.Lists;
 import dev.piecewise.machine.Interface;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

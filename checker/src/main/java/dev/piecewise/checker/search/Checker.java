@@ -1,6 +1,5 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
@@ -13,6 +12,7 @@ import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.world.History;
 import java.nio.file.Path;
 import java.util.List;

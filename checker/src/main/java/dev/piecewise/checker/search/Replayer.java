@@ -1,10 +1,10 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.GaveUp;

@@ -51,7 +51,8 @@ public final class Crew implements AutoCloseable {
    * @throws Counterexample if a handler hangs
    */
   public <T> T supervise(Supplier<T> task) {
-    Future<T> future = pool.submit(
+    Future<T> future =
+        pool.submit(
             () -> {
               try {
                 return task.get();

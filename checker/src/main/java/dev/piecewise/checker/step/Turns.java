@@ -106,7 +106,8 @@ public final class Turns {
     for (; free > 0 && !waiting.isEmpty(); free--) {
       Turn next =
           Collections.min(
-              waiting, Comparator.comparingDouble(each -> each.share.usedNanos / each.share.weight));
+              waiting,
+              Comparator.comparingDouble(each -> each.share.usedNanos / each.share.weight));
       waiting.remove(next);
       next.begin();
     }

@@ -1,6 +1,5 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.search.Agenda;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,11 +11,11 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.cli.Exit;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
