@@ -11,9 +11,13 @@
   </parent>
 
   <artifactId>piecewise-audit</artifactId>
-  <description>Load and history checking, over the wire only.</description>
+  <description>Load, faults and history checking, over the wire only.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

@@ -1,6 +1,7 @@
 package dev.piecewise.cli;
 
 import dev.piecewise.checker.plant.BadPatch;
+import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
 import dev.piecewise.cli.bench.DemoCommand;
 import dev.piecewise.cli.bugs.PlantCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       LocateCommand.class,
       BenchCommand.class,
+      AuditCommand.class,
     })
 public final class Piecewise {
   private Piecewise() {}
@@ -47,7 +49,7 @@ public final class Piecewise {
     System.exit(commandLine().execute(arguments));
   }
 
-  static CommandLine commandLine() {
+  public static CommandLine commandLine() {
     return new CommandLine(new Piecewise())
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Durations::parse)

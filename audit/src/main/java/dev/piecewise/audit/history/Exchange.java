@@ -33,6 +33,11 @@ public record Exchange(
         || (reply instanceof Reply.Failure(String error) && error.startsWith(word));
   }
 
+  /** A whole MULTI is one operation, for which its EXEC stands. */
+  public boolean isOperation() {
+    return !says("QUEUED") && !verb().equals("MULTI") && !verb().equals("UNWATCH");
+  }
+
   /** Whether the client was left not knowing if the command took effect. */
   public boolean inDoubt() {
     return reply == null || says("INDOUBT");

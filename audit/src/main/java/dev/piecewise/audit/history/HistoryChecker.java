@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Judges a history that began on an empty store and keeps to the ways of {@link Workload}: keys
- * named {@code account:…} are opened first and then change only by transfers with a floor of zero,
+ * Judges a history whose keys began absent, and which keeps to the ways of {@link Workload}: keys
+ * named {@code …account:…} are opened first and then change only by transfers with a floor of zero,
  * and every other key is a list. It finds most if the history ends by reading everything.
  */
 public final class HistoryChecker {

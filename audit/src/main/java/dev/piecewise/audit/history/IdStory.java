@@ -51,7 +51,7 @@ final class IdStory {
     exchanges.forEach(this::judge);
     long firstChanceNanos =
         exchanges.stream()
-            .filter(each -> isOriginal(each) && !each.says("TRYAGAIN"))
+            .filter(each -> isOriginal(each) && !each.says("TRYAGAIN") && !isUntimely(each))
             .mapToLong(Exchange::sentNanos)
             .min()
             .orElse(Exchange.NEVER);
@@ -80,7 +80,11 @@ final class IdStory {
     if (exchange.reply() == null || exchange.reply().asksAgain()) {
       return;
     }
-    if (isRequest(exchange) && !isOriginal(exchange)) {
+    if (isUntimely(exchange)) {
+      if (exchange.says("EXPIRED") && exchange.sentNanos() > decidedNanos()) {
+        findings.add(UNSTEADY_ID, "an outcome was told and then was not on record", exchanges);
+      }
+    } else if (isRequest(exchange) && !isOriginal(exchange)) {
       if (!exchange.says("IDREUSED")) {
         findings.add(UNSTEADY_ID, "an id was accepted for another transaction", exchanges);
       }
@@ -132,13 +136,22 @@ final class IdStory {
     return exchange.verb().equals("TXN");
   }
 
+  /**
+   * Refused for its UNTIL, which has passed or, by a clock that has jumped back, is too far off.
+   */
+  private static boolean isUntimely(Exchange exchange) {
+    return exchange.command().contains("UNTIL")
+        && (exchange.says("EXPIRED") || exchange.says("ERR UNTIL"));
+  }
+
   private static boolean hasOutcome(Exchange exchange) {
     return exchange.says("COMMITTED") || exchange.says("DECLINED");
   }
 
   private static List<Op> ops(Exchange request) {
     var ops = new ArrayList<Op>();
-    Iterator<String> words = request.command().listIterator(2);
+    Iterator<String> words =
+        request.command().listIterator(request.command().contains("UNTIL") ? 4 : 2);
     while (words.hasNext()) {
       String name = words.next();
       String key = words.next();

@@ -97,8 +97,8 @@ final class ListClient implements Habit {
     return List.of("APPEND", names.hotList(random), names.newElement());
   }
 
-  private static List<String> failing() {
-    return List.of("INCR", Names.WORD);
+  private List<String> failing() {
+    return List.of("INCR", names.word());
   }
 
   private List<String> hotLists(int most) {

@@ -7,16 +7,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** The keys, ids and list elements of one workload, shared by its clients. */
+/** The keys, ids and list elements of one round, shared by its clients. */
 final class Names {
   /** Ends each element of a list. */
   static final char SEPARATOR = ',';
 
-  /** A key that holds no integer, so that to increment it fails. */
-  static final String WORD = "word";
-
-  static final List<String> ACCOUNTS =
-      IntStream.range(0, 16).mapToObj(number -> "account:" + number).toList();
+  private static final int ACCOUNTS = 16;
 
   /**
    * Few lists are in use at a time, so that clients collide, and not for long, so reads are short.
@@ -25,12 +21,32 @@ final class Names {
 
   private static final int ELEMENTS_PER_LIST = 24;
 
+  private final String prefix;
+  private final List<String> accounts;
   private final AtomicLong elements = new AtomicLong();
-  private final AtomicLong ids = new AtomicLong();
+
+  /** Number 0 opens the accounts. */
+  private final AtomicLong ids = new AtomicLong(1);
+
   private final AtomicLong quietLists = new AtomicLong();
 
+  /** Every key and id has the prefix, which nobody else may use. */
+  Names(String prefix) {
+    this.prefix = prefix;
+    accounts = IntStream.range(0, ACCOUNTS).mapToObj(n -> prefix + "account:" + n).toList();
+  }
+
   static boolean isAccount(String key) {
-    return key.startsWith("account:");
+    return key.contains("account:");
+  }
+
+  List<String> accounts() {
+    return accounts;
+  }
+
+  /** A key that holds no integer, so that to increment it fails. */
+  String word() {
+    return prefix + "word";
   }
 
   /** The list of one element that a transfer writes. It need not be on the shard of the id. */
@@ -38,8 +54,8 @@ final class Names {
     return "receipt:" + id;
   }
 
-  static String id(long number) {
-    return "t" + number;
+  String id(long number) {
+    return prefix + "t" + number;
   }
 
   String newElement() {
@@ -55,27 +71,27 @@ final class Names {
   }
 
   String hotList(RandomGenerator random) {
-    return "list:" + (retiredLists() + random.nextInt(HOT_LISTS));
+    return prefix + "list:" + (retiredLists() + random.nextInt(HOT_LISTS));
   }
 
   String anyList(RandomGenerator random) {
-    return "list:" + random.nextLong(retiredLists() + HOT_LISTS);
+    return prefix + "list:" + random.nextLong(retiredLists() + HOT_LISTS);
   }
 
   /** An absent list that no other client will write. */
   String newQuietList() {
-    return "quiet:" + quietLists.getAndIncrement();
+    return prefix + "quiet:" + quietLists.getAndIncrement();
   }
 
   /** Every list that may have been written, but for the receipts. */
   List<String> lists() {
-    var hot = LongStream.range(0, retiredLists() + HOT_LISTS).mapToObj(n -> "list:" + n);
-    var quiet = LongStream.range(0, quietLists.get()).mapToObj(n -> "quiet:" + n);
+    var hot = LongStream.range(0, retiredLists() + HOT_LISTS).mapToObj(n -> prefix + "list:" + n);
+    var quiet = LongStream.range(0, quietLists.get()).mapToObj(n -> prefix + "quiet:" + n);
     return Stream.concat(hot, quiet).toList();
   }
 
   List<String> ids() {
-    return LongStream.range(0, ids.get()).mapToObj(Names::id).toList();
+    return LongStream.range(0, ids.get()).mapToObj(this::id).toList();
   }
 
   private long retiredLists() {

@@ -10,34 +10,23 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
-/** Opens connections, for any number of threads, and keeps all that passes over them. */
-public final class Recorder {
+/**
+ * Opens connections, for any number of threads, and passes on all that goes over them: what is
+ * answered at once, and the rest when its connection is closed.
+ */
+final class Recorder {
   private final List<InetSocketAddress> nodes;
-  private final long originNanos = System.nanoTime();
+  private final Stopwatch clock;
+  private final Consumer<Exchange> record;
   private final AtomicInteger connections = new AtomicInteger();
-  private final AtomicInteger commits = new AtomicInteger();
-  private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
 
-  public Recorder(List<InetSocketAddress> nodes) {
+  Recorder(List<InetSocketAddress> nodes, Stopwatch clock, Consumer<Exchange> record) {
     this.nodes = List.copyOf(nodes);
-  }
-
-  /** The history's clock, by which faults can be placed in it. */
-  public long nowNanos() {
-    return System.nanoTime() - originNanos;
-  }
-
-  /** Complete once every connection is closed. Those of one connection are in the order sent. */
-  public List<Exchange> history() {
-    return List.copyOf(exchanges);
-  }
-
-  /** How many times an {@code EXEC} has succeeded so far. */
-  public int commits() {
-    return commits.get();
+    this.clock = clock;
+    this.record = record;
   }
 
   int nodeCount() {
@@ -80,13 +69,13 @@ public final class Recorder {
     }
 
     void send(List<String> command) throws IOException {
-      unanswered.add(new Sent(nowNanos(), List.copyOf(command)));
+      unanswered.add(new Sent(clock.nanos(), List.copyOf(command)));
       client.send(command);
     }
 
     Reply receive() throws IOException {
       Reply reply = client.receive();
-      keep(unanswered.remove(), nowNanos(), reply);
+      keep(unanswered.remove(), clock.nanos(), reply);
       return reply;
     }
 
@@ -99,10 +88,7 @@ public final class Recorder {
     }
 
     private void keep(Sent sent, long answeredNanos, Reply reply) {
-      exchanges.add(new Exchange(id, node, sent.nanos(), answeredNanos, sent.command(), reply));
-      if (reply instanceof Reply.Sequence && sent.command().getFirst().equals("EXEC")) {
-        commits.incrementAndGet();
-      }
+      record.accept(new Exchange(id, node, sent.nanos(), answeredNanos, sent.command(), reply));
     }
   }
 }

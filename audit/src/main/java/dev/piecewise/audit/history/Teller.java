@@ -17,6 +17,7 @@ final class Teller implements Habit {
   static final int LARGEST_AMOUNT = 100;
 
   private static final int RECENT_IDS = 12;
+  private static final int LONGEST_UNTIL_MILLIS = 1_000;
   private static final Duration RIVAL_PATIENCE = Duration.ofMillis(500);
 
   private final Recorder recorder;
@@ -47,7 +48,7 @@ final class Teller implements Habit {
       case 4 -> sendThroughTwoNodes(connection, newTransfer());
       case 5, 6 -> connection.call(snapshot());
       case 7 -> connection.call(status(recentId()));
-      case 8 -> connection.call(status(Names.id(random.nextLong(names.idCount()))));
+      case 8 -> connection.call(status(names.id(random.nextLong(names.idCount()))));
       case 9 -> connection.call(settled);
       default -> connection.call(transfer(settled.get(1)));
     }
@@ -85,7 +86,7 @@ final class Teller implements Habit {
 
   /** With the receipts of transfers that are under way, which place it among them. */
   private List<String> snapshot() {
-    var keys = new ArrayList<>(Names.ACCOUNTS);
+    var keys = new ArrayList<>(names.accounts());
     for (int each = 0; each < RECENT_IDS / 2; each++) {
       keys.add(Names.receipt(recentId()));
     }
@@ -93,7 +94,7 @@ final class Teller implements Habit {
   }
 
   private String recentId() {
-    return Names.id(Math.max(0, names.idCount() - 1 - random.nextInt(RECENT_IDS)));
+    return names.id(Math.max(0, names.idCount() - 1 - random.nextInt(RECENT_IDS)));
   }
 
   private List<String> newTransfer() {
@@ -101,13 +102,18 @@ final class Teller implements Habit {
   }
 
   private List<String> transfer(String id) {
-    int count = Names.ACCOUNTS.size();
+    int count = names.accounts().size();
     int from = random.nextInt(count);
     int to = (from + random.nextInt(1, count)) % count;
     int amount = random.nextInt(1, LARGEST_AMOUNT + 1);
     var words = new ArrayList<>(List.of("TXN", id));
-    words.addAll(List.of("ADDMIN", Names.ACCOUNTS.get(from), Integer.toString(-amount), "0"));
-    words.addAll(List.of("ADD", Names.ACCOUNTS.get(to), Integer.toString(amount)));
+    if (random.nextInt(4) == 0) {
+      // Soon enough that many a resend comes too late.
+      long until = System.currentTimeMillis() + random.nextInt(LONGEST_UNTIL_MILLIS);
+      words.addAll(List.of("UNTIL", Long.toString(until)));
+    }
+    words.addAll(List.of("ADDMIN", names.accounts().get(from), Integer.toString(-amount), "0"));
+    words.addAll(List.of("ADD", names.accounts().get(to), Integer.toString(amount)));
     words.addAll(List.of("SET", Names.receipt(id), names.newElement()));
     return words;
   }

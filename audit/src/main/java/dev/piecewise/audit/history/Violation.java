@@ -24,7 +24,20 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     /** An id with two outcomes or two meanings, or whose outcome was forgotten. */
     UNSTEADY_ID,
     /** A snapshot with the wrong total, or a balance that its transfers cannot explain. */
-    WRONG_MONEY
+    WRONG_MONEY,
+    /** The ledger load's balances or journal entries are not those of its committed transfers. */
+    WRONG_LEDGER,
+    /** A write was acknowledged while no disk could sync. */
+    UNSYNCED_WRITE,
+    /** Something did not serve, heal or finish in time, although no fault stood in its way. */
+    UNAVAILABLE,
+    /** A node stopped, or logged an error, that no fault accounts for. */
+    BREAKDOWN
+  }
+
+  /** One that no exchange shows. */
+  public Violation(Kind kind, String sentence) {
+    this(kind, sentence, List.of());
   }
 
   @Override

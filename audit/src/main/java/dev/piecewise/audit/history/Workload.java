@@ -1,148 +1,182 @@
 package dev.piecewise.audit.history;
 
-import static dev.piecewise.audit.history.Habit.command;
-import static dev.piecewise.audit.history.Habit.multi;
-
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.IntSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Gatherers;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Many clients at once on an empty store, and the reading back of all that they did. */
+/**
+ * Many clients at once, and the reading back of all that they did. It saves a {@link HistoryFile}
+ * for each {@link Round}, and keeps no exchange in memory.
+ */
 public final class Workload implements AutoCloseable {
-  private static final int LIST_CLIENTS = 16;
-  private static final int TELLERS = 8;
-  private static final int ACTS_PER_CONNECTION = 50;
-  private static final int BATCH = 200;
-  private static final Duration REST = Duration.ofMillis(2);
-  private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(20);
+  /** Bounds the memory that it takes to check a round. */
+  private static final int EXCHANGES_PER_ROUND = 200_000;
 
-  /** Most clients soon leave a silent node, so that work goes on elsewhere during a fault. */
-  private static final Duration HASTY = Duration.ofMillis(400);
+  private static final int ROUNDS_READ_AT_ONCE = 4;
+  private static final Duration POLL = Duration.ofMillis(100);
 
-  /** The others stay, to hear what it says in the end. */
-  private static final Duration PATIENT = Duration.ofSeconds(20);
+  private record Saved(Round round, HistoryFile file, AtomicLong exchanges) {}
 
-  private final Recorder recorder;
+  private interface Errand {
+    void run(Round round) throws IOException, InterruptedException;
+  }
+
+  private final List<InetSocketAddress> nodes;
+  private final Stopwatch clock;
+  private final Path folder;
   private final Duration limit;
-  private final Names names = new Names();
+
+  /** Fresh even when the seed is not, since the cluster may hold the keys of earlier runs. */
+  private final String run = Integer.toString(new SecureRandom().nextInt(1 << 25), 36);
+
+  private final List<Saved> rounds = new CopyOnWriteArrayList<>();
+  private final AtomicLong commits = new AtomicLong();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<Void>> clients = new ArrayList<>();
   private volatile boolean stopping;
 
   /** Where it needs an answer, it asks again until {@code limit} has passed, and then throws. */
-  public Workload(Recorder recorder, Duration limit) {
-    this.recorder = recorder;
+  public Workload(List<InetSocketAddress> nodes, Stopwatch clock, Path folder, Duration limit) {
+    this.nodes = List.copyOf(nodes);
+    this.clock = clock;
+    this.folder = folder;
     this.limit = limit;
   }
 
-  /** Opens the accounts and starts the clients. */
-  public void start(long seed) throws IOException, InterruptedException {
-    var opening = new ArrayList<>(List.of("TXN", names.newId(), "SET", Names.WORD, "word,"));
-    for (String account : Names.ACCOUNTS) {
-      opening.addAll(List.of("ADD", account, Integer.toString(Teller.LARGEST_AMOUNT)));
-    }
-    insist(0, () -> List.of(opening));
-
+  /** Starts so many crowds of clients, each on keys of its own. */
+  public void start(long seed, int crowds) throws IOException, InterruptedException {
     var seeds = new SplittableRandom(seed);
-    for (int each = 0; each < LIST_CLIENTS + TELLERS; each++) {
-      var random = seeds.split();
-      Habit habit =
-          each < TELLERS ? new Teller(recorder, names, random) : new ListClient(names, random);
-      launch(habit, () -> random.nextInt(recorder.nodeCount()), each % 4 == 0 ? PATIENT : HASTY);
-    }
-    for (int node = 0; node < recorder.nodeCount(); node++) {
-      int home = node;
-      launch(new ListClient(names, seeds.split())::glance, () -> home, HASTY);
+    for (int each = 0; each < crowds; each++) {
+      Saved first = newRound();
+      first.round().open(0);
+      var crowd = new Crowd(first.round(), () -> stopping);
+      crowd.clients(seeds).forEach(client -> clients.add(threads.submit(client)));
+      clients.add(threads.submit(() -> usher(crowd, first)));
     }
   }
 
+  /** How many times an {@code EXEC} has succeeded so far. */
+  public long commits() {
+    return commits.get();
+  }
+
   /** Returns when no client is left, and throws if one had broken down. */
-  public void stop() throws InterruptedException, ExecutionException {
+  public void stop() throws IOException, InterruptedException {
     stopping = true;
-    for (Future<Void> client : clients) {
-      client.get();
-    }
+    await(clients);
   }
 
   /** Writes to every list and account, which cannot succeed if one was left locked. */
   public void writeEverything(int node) throws IOException, InterruptedException {
-    for (List<String> keys : batches(names.lists())) {
-      insist(
-          node,
-          () -> multi(keys.stream().map(k -> List.of("APPEND", k, names.newElement())).toList()));
-    }
-    var touch = new ArrayList<>(List.of("TXN", names.newId()));
-    Names.ACCOUNTS.forEach(account -> touch.addAll(List.of("ADDMIN", account, "0", "0")));
-    insist(node, () -> List.of(touch));
+    inEveryRound(round -> round.writeEverything(node));
   }
 
   /** Asks one node for the outcome of every id and the value of every key. */
   public void readEverything(int node) throws IOException, InterruptedException {
-    for (List<String> ids : batches(names.ids())) {
-      insist(node, () -> ids.stream().map(id -> List.of("TXN.STATUS", id)).toList());
-      insist(node, () -> List.of(command("MGET", ids.stream().map(Names::receipt).toList())));
-    }
-    for (List<String> keys : batches(names.lists())) {
-      insist(node, () -> List.of(command("MGET", keys)));
-    }
-    insist(node, () -> List.of(command("MGET", Names.ACCOUNTS)));
+    inEveryRound(round -> round.readEverything(node));
   }
 
+  /** Completes the files. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     stopping = true;
     threads.close();
-  }
-
-  private void launch(Habit habit, IntSupplier node, Duration patience) {
-    Callable<Void> client =
-        () -> {
-          while (!stopping) {
-            visit(habit, node.getAsInt(), patience);
-          }
-          return null;
-        };
-    clients.add(threads.submit(client));
-  }
-
-  private void visit(Habit habit, int node, Duration patience) throws InterruptedException {
-    try (var connection = recorder.connect(node, patience)) {
-      for (int each = 0; each < ACTS_PER_CONNECTION && !stopping; each++) {
-        habit.act(connection);
-        Thread.sleep(REST);
-      }
-    } catch (IOException _) {
-      // The history has whatever was left unanswered.
-      Thread.sleep(REST_AFTER_FAILURE);
+    for (Saved each : rounds) {
+      each.file().close();
     }
   }
 
-  private void insist(int node, Supplier<List<List<String>>> commands)
-      throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plus(limit);
-    try (var connection = recorder.connect(node, limit)) {
-      while (connection.pipeline(commands.get()).stream().anyMatch(Reply::asksAgain)) {
-        if (Instant.now().isAfter(deadline)) {
-          throw new IOException("node " + node + " still does not serve " + commands.get());
+  /** Moves a crowd on whenever its round is full. */
+  private Void usher(Crowd crowd, Saved first) throws IOException, InterruptedException {
+    for (Saved current = first; !stopping; Thread.sleep(POLL)) {
+      if (current.exchanges().get() >= EXCHANGES_PER_ROUND) {
+        current = newRound();
+        open(current.round());
+        crowd.moveTo(current.round());
+      }
+    }
+    return null;
+  }
+
+  /** Through any node, for as long as faults may be in the way. */
+  private void open(Round round) throws IOException, InterruptedException {
+    for (int tries = 0; ; tries++) {
+      boolean lastChance = stopping;
+      try {
+        round.open(tries % nodes.size());
+        return;
+      } catch (IOException failure) {
+        if (lastChance) {
+          throw failure;
         }
-        Thread.sleep(REST_AFTER_FAILURE);
+        Thread.sleep(POLL);
       }
     }
   }
 
-  private static List<List<String>> batches(List<String> all) {
-    return all.stream().gather(Gatherers.windowFixed(BATCH)).toList();
+  private synchronized Saved newRound() throws IOException {
+    int number = rounds.size();
+    var file =
+        new HistoryFile(folder.resolve("round-%04d%s".formatted(number, HistoryFile.ENDING)));
+    var exchanges = new AtomicLong();
+    var recorder =
+        new Recorder(
+            nodes,
+            clock,
+            exchange -> {
+              file.add(exchange);
+              exchanges.incrementAndGet();
+              if (exchange.reply() instanceof Reply.Sequence && exchange.verb().equals("EXEC")) {
+                commits.incrementAndGet();
+              }
+            });
+    var names = new Names(run + "." + number + "/");
+    rounds.add(new Saved(new Round(names, recorder, limit), file, exchanges));
+    return rounds.getLast();
+  }
+
+  private void inEveryRound(Errand errand) throws IOException, InterruptedException {
+    try (var readers = Executors.newFixedThreadPool(ROUNDS_READ_AT_ONCE)) {
+      var errands = new ArrayList<Future<Void>>();
+      for (Saved each : rounds) {
+        Callable<Void> task =
+            () -> {
+              errand.run(each.round());
+              return null;
+            };
+        errands.add(readers.submit(task));
+      }
+      try {
+        await(errands);
+      } finally {
+        errands.forEach(each -> each.cancel(false));
+      }
+    }
+  }
+
+  private static void await(List<Future<Void>> tasks) throws IOException, InterruptedException {
+    try {
+      for (Future<Void> task : tasks) {
+        task.get();
+      }
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException(failure.getCause());
+    }
   }
 }

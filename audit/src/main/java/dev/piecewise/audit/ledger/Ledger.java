@@ -71,7 +71,11 @@ public final class Ledger {
   }
 
   public Load offer(Traffic traffic) throws IOException {
-    return new Load(cluster, script, traffic, outcomes, arrivals);
+    return offer(traffic, Load.Onlooker.NONE);
+  }
+
+  public Load offer(Traffic traffic, Load.Onlooker onlooker) throws IOException {
+    return new Load(cluster, script, traffic, outcomes, arrivals, onlooker);
   }
 
   /** The transfers that clients have heard to be committed so far. */

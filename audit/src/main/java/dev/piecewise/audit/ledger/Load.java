@@ -11,6 +11,13 @@ import java.util.concurrent.FutureTask;
 
 /** Traffic that is being offered, on threads of its own. */
 public final class Load implements AutoCloseable {
+  /** Hears of each request as it ends, from any lane's thread, by {@link System#nanoTime}. */
+  public interface Onlooker {
+    Onlooker NONE = (_, _, _) -> {};
+
+    void finished(long dueNanos, long nowNanos, boolean answered);
+  }
+
   /** Time for the lanes to connect before the first request is due. */
   private static final long LEAD_NANOS = 500_000_000;
 
@@ -18,13 +25,19 @@ public final class Load implements AutoCloseable {
   private final List<Future<Waits>> lanes = new ArrayList<>();
   private volatile long endNanos;
 
-  Load(Cluster cluster, Script script, Traffic traffic, Outcomes outcomes, SplittableRandom random)
+  Load(
+      Cluster cluster,
+      Script script,
+      Traffic traffic,
+      Outcomes outcomes,
+      SplittableRandom random,
+      Onlooker onlooker)
       throws IOException {
     long startNanos = System.nanoTime() + LEAD_NANOS;
     measuredFromNanos = startNanos + traffic.warmUp().toNanos();
     endNanos = measuredFromNanos + traffic.measured().toNanos();
     for (int index = 0; index < traffic.lanes(); index++) {
-      var waits = new Waits(measuredFromNanos);
+      var waits = new Waits(measuredFromNanos, onlooker);
       var lane = new Lane(cluster, script, traffic, outcomes, waits, random.split());
       var task =
           new FutureTask<>(

@@ -38,6 +38,12 @@ public record Traffic(
     return share * transfersPerSecond * (1 + READS_PER_TRANSFER) / lanes;
   }
 
+  /** Goes on until it is stopped. */
+  public static Traffic endless(int transfersPerSecond, Duration warmUp) {
+    int lanes = Math.ceilDiv(transfersPerSecond, 20_000);
+    return new Traffic(transfersPerSecond, warmUp, Duration.ofDays(365), lanes, 8);
+  }
+
   /** A small load with no warm-up, as a background for faults. */
   public static Traffic light(double transfersPerSecond, Duration time) {
     return new Traffic(transfersPerSecond, Duration.ZERO, time, 1, 4);

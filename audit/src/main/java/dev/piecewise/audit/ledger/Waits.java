@@ -15,6 +15,7 @@ final class Waits {
   private static final long NEVER_MICROS = 1_000_000_000;
 
   private final long fromNanos;
+  private final Load.Onlooker onlooker;
   private final Histogram transfers = histogram();
   private final Histogram reads = histogram();
   private final Histogram hottest = histogram();
@@ -26,10 +27,16 @@ final class Waits {
 
   /** Requests that were due before {@code fromNanos} are the warm-up, and do not count. */
   Waits(long fromNanos) {
+    this(fromNanos, Load.Onlooker.NONE);
+  }
+
+  Waits(long fromNanos, Load.Onlooker onlooker) {
     this.fromNanos = fromNanos;
+    this.onlooker = onlooker;
   }
 
   void record(Request request, Answer answer, long nowNanos) {
+    onlooker.finished(request.intendedNanos, nowNanos, answer != Answer.NONE);
     if (request.intendedNanos < fromNanos) {
       return;
     }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** What a client may know of a cluster: where its nodes listen, and which keys share a shard. */
 public final class Cluster {
-  private static final int SLOTS = 16_384;
+  public static final int SLOTS = 16_384;
   private static final int[] CRC_OF_BYTE = IntStream.range(0, 256).map(Cluster::crc).toArray();
 
   private final List<InetSocketAddress> nodes;

@@ -1,0 +1,130 @@
+package dev.piecewise.audit.faults;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.Operator;
+import dev.piecewise.audit.operator.Status;
+import dev.piecewise.audit.operator.Verbs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A split or a move. It is asked for again and again until it is done, on a thread of its own,
+ * since repeating one must change nothing.
+ */
+final class Change {
+  private static final Duration REST = Duration.ofMillis(200);
+  static final int REPLICAS = 3;
+
+  private final Operator operator;
+  private final List<String> verb;
+  private final List<Integer> parties;
+  private final Thread asker = Thread.ofPlatform().daemon().name("change").unstarted(this::ask);
+  private volatile String obstacle = "it has not returned";
+  private volatile int repeats;
+  private volatile boolean done;
+
+  private Change(Operator operator, List<String> verb, List<Integer> parties) {
+    this.operator = operator;
+    this.verb = verb;
+    this.parties = parties;
+  }
+
+  /** Cuts a quarter or so off the slot's range, from the far side, so that there is more to cut. */
+  static Change split(Operator operator, Status status, int slot, Dice dice) {
+    Status.Shard shard = status.ownerOf(slot);
+    List<Integer> range =
+        shard.slots().stream().filter(r -> slot <= r.get(1) && slot >= r.get(0)).findAny().get();
+    int first = range.get(0);
+    int last = range.get(1);
+    Miss.unlessAny(last - first, "slots to split off");
+    int width = dice.between(1, Math.max(2, (last - first) / 2));
+    int at = slot - first > last - slot ? first + width : last + 1 - width;
+    return new Change(
+        operator,
+        List.of("split", Integer.toString(shard.id()), "--at", Integer.toString(at)),
+        parties(status, shard, List.of()));
+  }
+
+  /** To any of these nodes, but not all to where it is. */
+  static Change move(Operator operator, Status status, int slot, List<Integer> nodes, Dice dice) {
+    Status.Shard shard = status.ownerOf(slot);
+    var strangers = new ArrayList<>(dice.shuffled(nodes));
+    strangers.removeAll(shard.replicas());
+    Miss.unlessAny(strangers.size(), "nodes to move to");
+    int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
+    var targets = new ArrayList<>(strangers.subList(0, newcomers));
+    dice.shuffled(shard.replicas()).stream().limit(REPLICAS - newcomers).forEach(targets::add);
+    String to = targets.stream().sorted().map(String::valueOf).collect(joining(","));
+    return new Change(
+        operator,
+        List.of("move", Integer.toString(shard.id()), "--to", to),
+        parties(status, shard, strangers.subList(0, newcomers)));
+  }
+
+  /** Leaders are listed once more, as they have most to do. */
+  private static List<Integer> parties(Status status, Status.Shard shard, List<Integer> newcomers) {
+    var parties = new ArrayList<>(shard.replicas());
+    parties.addAll(newcomers);
+    for (Integer leader :
+        new Integer[] {shard.leader(), shard.leader(), status.directoryLeader()}) {
+      if (leader != null) {
+        parties.add(leader);
+      }
+    }
+    return parties;
+  }
+
+  List<Integer> parties() {
+    return parties;
+  }
+
+  Change begin() {
+    asker.start();
+    return this;
+  }
+
+  boolean endsWithin(Duration time) throws InterruptedException {
+    asker.join(time);
+    return done;
+  }
+
+  /** To be called when no fault is in its way. */
+  void finish() throws InterruptedException {
+    if (!endsWithin(operator.recovery())) {
+      abandon();
+      throw overdue();
+    }
+  }
+
+  Breach overdue() {
+    return operator.overdue(this + " is not done", obstacle);
+  }
+
+  void abandon() {
+    asker.interrupt();
+  }
+
+  private void ask() {
+    try {
+      for (int tries = 1; !done; tries++) {
+        Verbs.Outcome outcome = operator.run(verb);
+        done = outcome.succeeded();
+        if (!done) {
+          obstacle = outcome.lastWords();
+          repeats = tries;
+          Thread.sleep(REST);
+        }
+      }
+    } catch (InterruptedException _) {
+      obstacle = "it was given up";
+    }
+  }
+
+  @Override
+  public String toString() {
+    return String.join(" ", verb) + (repeats == 0 ? "" : " (asked " + (repeats + 1) + " times)");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.piecewise.audit.faults;
+
+import dev.piecewise.audit.operator.Processes;
+import dev.piecewise.audit.operator.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Makes one node's disk forget or lie. The cluster must be whole beforehand. */
+record Damage(Processes processes, Path attic) {
+  private interface Edit {
+    String apply() throws IOException;
+  }
+
+  /** Gives a stopped node an older folder to come back with some day. */
+  void backUp(int node) throws IOException {
+    Vandal.replace(backup(node), processes.data(node));
+  }
+
+  String inflict(Fault fault, Status status, Dice dice) throws IOException, InterruptedException {
+    List<Integer> replicas = dice.shuffled(dice.any(status.shards()).replicas());
+    boolean flips = fault.name().startsWith("FLIPPED");
+    return flips && dice.oneIn(2)
+        ? whileRunning(fault, replicas.getFirst(), dice)
+        : atTheWorstMoment(fault, replicas, dice);
+  }
+
+  /** It goes on serving from the damaged file. A start verifies every file, and so ends that. */
+  private String whileRunning(Fault fault, int node, Dice dice)
+      throws IOException, InterruptedException {
+    Edit edit = prepare(fault, node, dice);
+    dice.hold(200, 400);
+    String what = edit.apply();
+    dice.hold(1_000, 3_000);
+    processes.kill(List.of(node));
+    processes.start(node);
+    return "node %d, running: %s".formatted(node, what);
+  }
+
+  /**
+   * One replica has missed the latest writes, and of the two that have them one is silent while the
+   * other forgets. If the forgetful one then counted, they would be lost.
+   */
+  private String atTheWorstMoment(Fault fault, List<Integer> replicas, Dice dice)
+      throws IOException, InterruptedException {
+    int forgetful = replicas.get(0);
+    List<Integer> witness = replicas.subList(1, 2);
+    List<Integer> laggard = replicas.subList(2, 3);
+    Edit edit = prepare(fault, forgetful, dice);
+    processes.pause(laggard);
+    dice.hold(1_500, 2_500);
+    processes.pause(witness);
+    processes.kill(List.of(forgetful));
+    try {
+      return "node %d, as %s lags and %s pauses: %s"
+          .formatted(forgetful, laggard, witness, edit.apply());
+    } finally {
+      processes.start(forgetful);
+      processes.resume(laggard);
+      dice.hold(1_500, 2_500);
+      processes.resume(witness);
+    }
+  }
+
+  private Edit prepare(Fault fault, int node, Dice dice) throws IOException {
+    Path data = processes.data(node);
+    return switch (fault) {
+      case ERASED_FOLDER ->
+          () -> {
+            Vandal.erase(data);
+            return "all of it";
+          };
+      case OLDER_FOLDER ->
+          () -> {
+            Vandal.replace(data, backup(node));
+            return "all since its backup";
+          };
+      case TORN_LOG, FLIPPED_LOG -> {
+        var log = Vandal.Glimpse.ofLog(data);
+        yield () -> fault == Fault.TORN_LOG ? log.tear(dice) : log.flip(dice);
+      }
+      case FLIPPED_TABLE -> () -> Vandal.flipAny(data.resolve("table"), ".*\\.sst", dice);
+      case FLIPPED_SNAPSHOT ->
+          () -> Vandal.flipAny(data.resolve("table"), "MANIFEST-.*|CURRENT", dice);
+      default -> throw new IllegalArgumentException(fault + " is no damage");
+    };
+  }
+
+  private Path backup(int node) {
+    return attic.resolve("backup-" + node);
+  }
+}

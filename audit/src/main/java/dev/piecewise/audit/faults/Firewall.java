@@ -1,0 +1,79 @@
+package dev.piecewise.audit.faults;
+
+import dev.piecewise.audit.operator.Shell;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Drops packets between the peers of one local cluster, with nftables. Local clusters share their
+ * addresses, so each rule also names a port, and all are in a table of this cluster's own.
+ */
+final class Firewall {
+  static final String ALL = "";
+
+  /** Linux pushes the end of every write, and never a bare acknowledgement. */
+  static final String MESSAGES = "tcp flags & psh == psh";
+
+  private static final Pattern PACKETS = Pattern.compile("counter packets (\\d+)");
+
+  private final List<InetSocketAddress> peers;
+  private final String table;
+  private volatile boolean used;
+
+  Firewall(List<InetSocketAddress> peers) {
+    this.peers = List.copyOf(peers);
+    table = "ip piecewise_" + ProcessHandle.current().pid() + "_" + peers.getFirst().getPort();
+  }
+
+  static boolean isAvailable() {
+    try {
+      Shell.run("nft", "--check", "add table ip piecewise_probe");
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  static String oneIn(int packets) {
+    return "numgen random mod " + packets + " == 0";
+  }
+
+  static String beyond(int kibibytesPerSecond) {
+    return "limit rate over " + kibibytesPerSecond + " kbytes/second";
+  }
+
+  /** Loses some of what one node sends to another, whichever of them dialled. */
+  void drop(int from, int to, String which) throws IOException {
+    used = true;
+    InetSocketAddress sender = peers.get(from);
+    InetSocketAddress receiver = peers.get(to);
+    String rule =
+        "add rule %s cuts ip saddr %s ip daddr %s"
+            .formatted(
+                table,
+                sender.getAddress().getHostAddress(),
+                receiver.getAddress().getHostAddress());
+    nft(
+        "add table " + table,
+        "add chain " + table + " cuts { type filter hook input priority 0; }",
+        rule + " tcp dport " + receiver.getPort() + " " + which + " counter drop",
+        rule + " tcp sport " + sender.getPort() + " " + which + " counter drop");
+  }
+
+  /** Ends all cuts, and returns how many packets they dropped. */
+  synchronized long heal() throws IOException {
+    if (!used) {
+      return 0;
+    }
+    used = false;
+    String rules = nft("list table " + table);
+    nft("delete table " + table);
+    return PACKETS.matcher(rules).results().mapToLong(each -> Long.parseLong(each.group(1))).sum();
+  }
+
+  private static String nft(String... commands) throws IOException {
+    return Shell.run("nft", String.join("; ", commands));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.piecewise.audit.faults;
+
+import dev.piecewise.audit.history.Stopwatch;
+import dev.piecewise.audit.operator.Operator;
+import dev.piecewise.audit.operator.Processes;
+import dev.piecewise.audit.operator.Status;
+import java.time.Duration;
+import java.util.List;
+
+/** Splits and moves the hottest shard, as a fault in its own right. */
+final class Resharder {
+  private static final Duration LONGEST_WAIT_FOR_A_KILL = Duration.ofSeconds(1);
+
+  private final Operator operator;
+  private final Stopwatch clock;
+  private final int hottestSlot;
+  private final List<Integer> holders;
+
+  /** The shortest that an undisturbed split, and move, has taken. Half-way is less than that. */
+  private Duration quickestSplit = LONGEST_WAIT_FOR_A_KILL;
+
+  private Duration quickestMove = LONGEST_WAIT_FOR_A_KILL;
+
+  Resharder(Operator operator, Stopwatch clock, List<Integer> holders, int hottestSlot) {
+    this.operator = operator;
+    this.clock = clock;
+    this.hottestSlot = hottestSlot;
+    this.holders = holders;
+  }
+
+  String undisturbed(Fault fault, Status status, Dice dice) throws InterruptedException {
+    long startNanos = clock.nanos();
+    Change change = plan(fault, status, dice).begin();
+    change.finish();
+    took(fault, Duration.ofNanos(clock.nanos() - startNanos));
+    return change.toString();
+  }
+
+  String killedHalfWay(Fault fault, Status status, Processes processes, Dice dice)
+      throws InterruptedException {
+    long startNanos = clock.nanos();
+    Change change = plan(fault, status, dice).begin();
+    Duration wait =
+        (fault.moves() ? quickestMove : quickestSplit)
+            .multipliedBy(dice.between(10, 90))
+            .dividedBy(100);
+    if (change.endsWithin(wait)) {
+      took(fault, Duration.ofNanos(clock.nanos() - startNanos));
+      throw new Miss(change + " was done before the kill");
+    }
+    int victim = dice.any(change.parties());
+    processes.kill(List.of(victim));
+    dice.hold(0, 2_000);
+    processes.start(victim);
+    change.finish();
+    return "%s, with node %d killed after %d ms".formatted(change, victim, wait.toMillis());
+  }
+
+  private Change plan(Fault fault, Status status, Dice dice) {
+    return fault.moves()
+        ? Change.move(operator, status, hottestSlot, holders, dice)
+        : Change.split(operator, status, hottestSlot, dice);
+  }
+
+  private void took(Fault fault, Duration time) {
+    if (fault.moves() && time.compareTo(quickestMove) < 0) {
+      quickestMove = time;
+    } else if (!fault.moves() && time.compareTo(quickestSplit) < 0) {
+      quickestSplit = time;
+    }
+  }
+}

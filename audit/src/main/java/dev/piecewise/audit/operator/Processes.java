@@ -1,0 +1,155 @@
+package dev.piecewise.audit.operator;
+
+import static dev.piecewise.audit.history.Violation.Kind.BREAKDOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The processes of a local cluster, and their folders. */
+public final class Processes {
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  private final Verbs verbs;
+  private final Path folder;
+  private final List<Integer> ids;
+  private final Map<String, String> environment;
+
+  /** How much of each node's log has been read, or was there before. */
+  private final Map<Integer, Long> readBytes = new HashMap<>();
+
+  /** Nodes that it starts get this environment on top of ours. */
+  public Processes(Verbs verbs, Path folder, List<Integer> ids, Map<String, String> environment)
+      throws IOException {
+    this.verbs = verbs;
+    this.folder = folder.toRealPath();
+    this.ids = List.copyOf(ids);
+    this.environment = Map.copyOf(environment);
+    for (int node : ids) {
+      readBytes.put(node, Files.exists(log(node)) ? Files.size(log(node)) : 0);
+    }
+  }
+
+  public List<Integer> ids() {
+    return ids;
+  }
+
+  public Path data(int node) {
+    return folder.resolve("node-" + node);
+  }
+
+  /** A shell's pattern for the files of every node. */
+  public String allData() {
+    return folder + "/node-*/*";
+  }
+
+  /** {@code kill -9}, to all of them at once. */
+  public void kill(List<Integer> nodes) throws InterruptedException {
+    List<ProcessHandle> victims = nodes.stream().flatMap(node -> find(node).stream()).toList();
+    victims.forEach(ProcessHandle::destroyForcibly);
+    for (ProcessHandle victim : victims) {
+      while (holdsFiles(victim)) {
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  /** A dead process lingers until its parent notices, but by then it has only one thread. */
+  private static boolean holdsFiles(ProcessHandle process) {
+    try (var threads = Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+      return threads.count() > 1 || process.info().arguments().isPresent();
+    } catch (IOException _) {
+      return process.isAlive();
+    }
+  }
+
+  public void pause(List<Integer> nodes) throws IOException {
+    signal("STOP", nodes);
+  }
+
+  public void resume(List<Integer> nodes) throws IOException {
+    signal("CONT", nodes);
+  }
+
+  /** Returns when it answers. */
+  public void start(int node) {
+    launch("start", Integer.toString(node));
+  }
+
+  /** Starts all that are stopped, and returns when every shard serves. */
+  public void startAll() {
+    launch("up");
+  }
+
+  /** A {@link Breach} if some node is dead, or has logged an error since the last time. */
+  public void requireSound() throws IOException {
+    for (int node : ids) {
+      List<String> news = news(node);
+      Optional<String> error =
+          news.stream()
+              .filter(line -> line.contains(" ERROR ") || line.contains("Exception in thread"))
+              .findFirst();
+      if (error.isPresent() || find(node).isEmpty()) {
+        throw new Breach(
+            BREAKDOWN,
+            "node %d broke down (see %s): %s"
+                .formatted(node, log(node), error.orElse("it stopped by itself")));
+      }
+    }
+  }
+
+  private List<String> news(int node) throws IOException {
+    try (var in = Files.newInputStream(log(node))) {
+      in.skipNBytes(readBytes.get(node));
+      String text = new String(in.readAllBytes(), UTF_8);
+      String wholeLines = text.substring(0, text.lastIndexOf('\n') + 1);
+      readBytes.merge(node, (long) wholeLines.getBytes(UTF_8).length, Long::sum);
+      return wholeLines.lines().toList();
+    }
+  }
+
+  private void launch(String... verb) {
+    var words = new ArrayList<>(verbs.launcher());
+    words.addAll(List.of(verb));
+    words.addAll(List.of("--dir", folder.toString()));
+    try {
+      Shell.run(words, environment);
+    } catch (IOException failure) {
+      throw new Breach(BREAKDOWN, String.join(" ", verb) + " failed: " + failure.getMessage());
+    }
+  }
+
+  private void signal(String name, List<Integer> nodes) throws IOException {
+    var command = new StringBuilder("kill -" + name);
+    List<ProcessHandle> running = nodes.stream().flatMap(node -> find(node).stream()).toList();
+    running.forEach(process -> command.append(' ').append(process.pid()));
+    if (!running.isEmpty()) {
+      Shell.run("sh", "-c", command.toString());
+    }
+  }
+
+  /** Process ids are reused, so it must also be working on this node's folder. */
+  private Optional<ProcessHandle> find(int node) {
+    try {
+      String pid = Files.readString(folder.resolve("node-" + node + ".pid")).strip();
+      return ProcessHandle.of(Long.parseLong(pid))
+          .filter(
+              process ->
+                  List.of(process.info().arguments().orElse(new String[0]))
+                      .contains(data(node).toString()));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Path log(int node) {
+    return folder.resolve("node-" + node + ".log");
+  }
+}
