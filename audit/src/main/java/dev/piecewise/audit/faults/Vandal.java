@@ -22,14 +22,22 @@ final class Vandal {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Glimpse(Path file, byte[] bytes) {
     static Glimpse ofLog(Path data) throws IOException {
-      List<Path> files = list(data.resolve("log"), ".*\\.log");
-      Miss.unlessAny(files.size(), "log files");
-      Path newest = files.stream().max(Comparator.comparing(f -> f.toFile().lastModified())).get();
+      Path newest = newestIn(data.resolve("log"));
       return new Glimpse(newest, read(newest));
+    }
+
+    private static Path newestIn(Path log) throws IOException {
+      List<Path> files = list(log, ".*\\.log");
+      Miss.unlessAny(files.size(), "log files");
+      return files.getLast();
     }
 
     /** Makes the writes since then stop short, at a sector's boundary or in mid-sector. */
     String tear(Dice dice) throws IOException {
+      Path newest = newestIn(file.getParent());
+      if (!newest.equals(file)) {
+        return new Glimpse(newest, new byte[0]).tear(dice);
+      }
       byte[] now = read(file);
       int first = firstChange(now);
       int last = lastChange(now);

@@ -1,0 +1,47 @@
+package dev.piecewise.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.faults.Event;
+import dev.piecewise.audit.faults.Fault;
+import dev.piecewise.audit.operator.Json;
+import dev.piecewise.audit.trial.Report;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.Verb;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every promise of docs/promises.md, judged only by what clients saw under every kind of fault. A
+ * run that fails leaves its history, its report and the nodes' folders behind.
+ */
+class PromisesTest {
+  private static final String KINDS = "kill,kill-two,kill-all,pause,pause-all,stutter,cut-off,cut-incoming,cut-outgoing,cut-one-link,cut-messages-one-way,slow-links,slow-disk,erased-folder,older-folder";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void clientsSeeEveryPromiseKeptWhileNodesFail() throws Exception {
+    Verb audit = Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json", "--faults", KINDS);
+    assertThat(audit.out()).as(audit.err()).isNotEmpty();
+    Report report = Json.read(audit.out(), Report.class);
+    report.lines().forEach(System.out::println);
+
+    assertThat(report.violations()).as("violations, with the history in %s", dir).isEmpty();
+    assertThat(audit.exitCode()).as("%s", report.gaps()).isEqualTo(Exit.HELD);
+    assertThat(report.history().replies().get("TXN in doubt")).isGreaterThanOrEqualTo(10);
+    assertThat(report.history().replies().get("EXEC in doubt")).isGreaterThanOrEqualTo(10);
+    assertThat(report.faults().stream().map(Event::kind))
+        .containsAll(
+            Arrays.stream(Fault.values())
+                .map(Fault::toString)
+                .filter(kind -> java.util.List.of(KINDS.split(",")).contains(kind))
+                .toList());
+    assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
+  }
+}
