@@ -22,7 +22,7 @@ final class Plot {
   private static final int LEAST_WIDTH = 1_100;
   private static final int WIDTH_FOR_A_FAULT = 18;
   private static final int PANEL_HEIGHT = 200;
-  private static final int RATES_TOP = 130;
+  private static final int RATES_TOP = 150;
   private static final int WAITS_TOP = RATES_TOP + PANEL_HEIGHT + 50;
   private static final int BOTTOM = WAITS_TOP + PANEL_HEIGHT;
   private static final double LEAST_WAIT_MS = 0.3;

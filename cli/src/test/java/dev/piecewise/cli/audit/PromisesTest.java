@@ -20,14 +20,16 @@ import org.junit.jupiter.api.io.TempDir;
  * run that fails leaves its history, its report and the nodes' folders behind.
  */
 class PromisesTest {
-  private static final String KINDS = "kill,kill-two,kill-all,pause,pause-all,stutter,cut-off,cut-incoming,cut-outgoing,cut-one-link,cut-messages-one-way,slow-links,slow-disk,erased-folder,older-folder";
+  private static final String KINDS =
+      "kill,kill-two,kill-all,pause,pause-all,stutter,cut-off,cut-incoming,cut-outgoing,cut-one-link,cut-messages-one-way,slow-links,slow-disk,erased-folder,older-folder";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
   @Test
   void clientsSeeEveryPromiseKeptWhileNodesFail() throws Exception {
-    Verb audit = Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json", "--faults", KINDS);
+    Verb audit =
+        Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json", "--faults", KINDS);
     assertThat(audit.out()).as(audit.err()).isNotEmpty();
     Report report = Json.read(audit.out(), Report.class);
     report.lines().forEach(System.out::println);
