@@ -74,6 +74,15 @@ final class Delivery {
     return isWhole() && log.positionAt(log.commitIndex()) - taken <= settings.batching().backlog();
   }
 
+  /**
+   * Whether more commands wait for the client than a leader would keep for a dead follower. One
+   * that needs a copy never counts: its source may be waiting for a commit that needs this replica.
+   */
+  boolean isSwamped(EntrySizes sizes) {
+    long waiting = log.positionAt(log.commitIndex()) - taken - settings.batching().backlog();
+    return isWhole() && waiting > sizes.entriesIn(settings.retention().bytesForSilent());
+  }
+
   /** Whether the client's disk is older than the log's base, and it has yet to be told. */
   boolean hasGap() {
     return open && !isWhole();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds a leader when there is none. A replica first polls the others, so that one that cannot win
@@ -27,6 +28,9 @@ final class Election {
 
   /** Who is in favour in this phase, this replica included. */
   private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
+
+  /** Those in favour of a poll that have no log. */
+  private final TreeSet<Integer> blank = new TreeSet<>();
 
   private Phase phase = Phase.WAITING;
 
@@ -83,7 +87,8 @@ final class Election {
     boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
     if (comparison > 0 || (comparison == 0 && yields)) {
       enter(Phase.WAITING);
-      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
+      var support = new Raft.Support(poll.term(), self.witness());
+      self.send(poll.candidate(), isBlank() ? new Raft.BlankSupport(support) : support, context);
     } else if (phase == Phase.POLLING) {
       // The other may have ignored our poll, because it still had a leader then.
       self.send(poll.candidate(), ownPoll(), context);
@@ -93,9 +98,40 @@ final class Election {
   }
 
   void onSupport(Raft.Support support, Context context) {
-    if (phase == Phase.POLLING && support.term() == self.term() + 1 && count(support.from())) {
+    if (isAwaited(support)) {
+      blank.remove(support.from().node());
+      standIfSupported(support, context);
+    }
+  }
+
+  void onBlankSupport(Raft.Support support, Context context) {
+    if (isAwaited(support)) {
+      blank.add(support.from().node());
+      standIfSupported(support, context);
+    }
+  }
+
+  private boolean isAwaited(Raft.Support support) {
+    return phase == Phase.POLLING && support.term() == self.term() + 1;
+  }
+
+  /**
+   * Everyone is a quorum only while one disk at most is damaged. If a majority of the logs are seen
+   * to be lost, a commit may have been on those alone, and only an operator may give it up.
+   */
+  private void standIfSupported(Raft.Support support, Context context) {
+    if (!count(support.from())) {
+      return;
+    }
+    if (log.members().hasMajorityIn(blank)) {
+      context.mark("too many logs lost");
+    } else {
       stand(context);
     }
+  }
+
+  private boolean isBlank() {
+    return !self.isTrusted() && log.members().equals(Membership.UNKNOWN);
   }
 
   /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
@@ -180,6 +216,7 @@ final class Election {
   private void enter(Phase next) {
     phase = next;
     inFavour.clear();
+    blank.clear();
   }
 
   private void backOff(Context context) {

@@ -11,6 +11,7 @@ final class Follower {
   private final StoredLog log;
   private final Delivery client;
   private final int leader;
+  private final EntrySizes sizes = new EntrySizes();
 
   /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
   private long verified;
@@ -38,8 +39,9 @@ final class Follower {
       reject(append.previous(), context);
       return;
     }
-    store(append.previous(), append.entries(), context);
-    verify(append.previous().index() + append.entries().size(), context);
+    List<Entry> entries = admit(append.entries(), context);
+    store(append.previous(), entries, context);
+    verify(append.previous().index() + entries.size(), context);
     log.commitUpTo(Math.min(append.commit(), verified));
     forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
     if (append.cleared().filter(cleared -> cleared == self.incarnation()).isPresent()
@@ -75,6 +77,19 @@ final class Follower {
   void acknowledge(Context context) {
     long matched = Math.min(verified, log.durableIndex());
     self.send(leader, new Raft.Appended(self.term(), self.witness(), matched, round), context);
+  }
+
+  /**
+   * A log that outruns its client would grow for ever, so it takes no more. To the leader they were
+   * lost on the way: it tries again at its next beat, and in the end sends a snapshot instead.
+   */
+  private List<Entry> admit(List<Entry> entries, Context context) {
+    if (!entries.isEmpty() && client.isSwamped(sizes)) {
+      context.mark("entries refused");
+      return List.of();
+    }
+    entries.forEach(sizes::weigh);
+    return entries;
   }
 
   /** Skips the entries that are here already, so that a late message never shortens the log. */

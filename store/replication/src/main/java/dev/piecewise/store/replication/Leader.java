@@ -135,15 +135,20 @@ final class Leader {
     peers.at(node).onSuspected();
   }
 
-  /** Returns the node to hand the lead back to, or {@code NOBODY}. */
+  /**
+   * Returns the node to hand the lead to, or {@code NOBODY}. A leader whose client is making a copy
+   * can serve nobody meanwhile.
+   */
   int beat(Context context) {
-    int preferred = succession.preferredIfReady();
-    if (preferred == NOBODY) {
+    int successor = client.isWhole() ? succession.preferredIfReady() : succession.deputy();
+    if (successor == NOBODY) {
       Peer.News news = news();
       peers.all().forEach(peer -> peer.beat(news, context));
       context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
+    } else if (!client.isWhole()) {
+      context.mark("lead left to a deputy");
     }
-    return preferred;
+    return successor;
   }
 
   /** Draws every conclusion that the answers so far allow. */

@@ -3,8 +3,10 @@ package dev.piecewise.store.replication;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Who votes, and what makes a quorum of them: a majority that is trusted, or everyone. With at most
@@ -44,6 +46,12 @@ public record Membership(List<Integer> voters, List<Integer> outgoing) {
 
   public boolean isQuorum(IntPredicate agrees, IntPredicate trusted) {
     return reachedByQuorum(node -> agrees.test(node) ? 1 : 0, trusted) > 0;
+  }
+
+  /** Whether some nodes could have committed an entry by themselves, in either list. */
+  boolean hasMajorityIn(Set<Integer> nodes) {
+    return Stream.of(voters, outgoing)
+        .anyMatch(list -> 2 * list.stream().filter(nodes::contains).count() > list.size());
   }
 
   /** The highest number that a quorum has reached, or 0. */

@@ -8,14 +8,11 @@ import java.util.function.ToLongFunction;
 
 /** All the replicas that a leader sends to, members or learners, and what they add up to. */
 final class Peers {
-  /** How slowly the average size follows the entries, so that one huge entry hardly moves it. */
-  private static final int SMOOTHING = 4096;
-
   private final ReplicationSettings settings;
   private final Standing self;
   private final StoredLog log;
   private final TreeMap<Integer, Peer> byNode = new TreeMap<>();
-  private double averageEntryBytes = Entry.SMALL_BYTES;
+  private final EntrySizes sizes = new EntrySizes();
 
   Peers(ReplicationSettings settings, Standing self, StoredLog log) {
     this.settings = settings;
@@ -56,7 +53,7 @@ final class Peers {
   }
 
   void weigh(Entry entry) {
-    averageEntryBytes += (entry.sizeBytes() - averageEntryBytes) / SMOOTHING;
+    sizes.weigh(entry);
   }
 
   /** The highest committed index that no peer needs, or that is too far back to keep for it. */
@@ -65,7 +62,7 @@ final class Peers {
     long index = log.commitIndex();
     for (Peer peer : all()) {
       long bytes = peer.isReachable() ? retention.bytesForSlow() : retention.bytesForSilent();
-      long oldestKept = log.commitIndex() - (long) (bytes / averageEntryBytes);
+      long oldestKept = log.commitIndex() - sizes.entriesIn(bytes);
       index = Math.min(index, Math.max(peer.matched(), oldestKept));
     }
     return index;

@@ -152,6 +152,7 @@ public final class Replica implements Machine<Object> {
       }
       case Raft.Poll poll -> onPoll(poll, context);
       case Raft.Support support -> election.onSupport(support, context);
+      case Raft.BlankSupport(var support) -> election.onBlankSupport(support, context);
       case Raft.VoteRequest request -> {
         if (catchUpWith(request.term(), context)) {
           election.onVoteRequest(request, context);

@@ -89,6 +89,15 @@ final class Succession {
     return ready ? preferred.node() : NOBODY;
   }
 
+  /** A member that could serve at once in this leader's place, or {@code NOBODY}. */
+  int deputy() {
+    return log.members().voters().stream()
+        .filter(node -> node != self.node() && peers.at(node).keepsUpWith(log.lastIndex()))
+        .filter(_ -> isSettled())
+        .findFirst()
+        .orElse(NOBODY);
+  }
+
   private boolean isSettled() {
     return lastMarkHasCommitted() && !log.members().isChanging();
   }

@@ -40,10 +40,17 @@ record Group(
     return Durability.addTo(Invariants.addTo(named("safety." + name, crashes).of(system)));
   }
 
+  /** Only what clients are promised, for faults beyond those that the invariants assume. */
+  Check promises(String name) {
+    return Check.named("replication.safety." + name).of(Logs.promising(replicas()).and(clients()));
+  }
+
   Check refinement(String name, Crash... crashes) {
     return named("refines-log." + name, crashes)
         .of(replicas())
-        .refines(Logs.model(NAME, members, spares))
+        .refines(
+            Logs.model(
+                NAME, members, spares.stream().filter(node -> !members.contains(node)).toList()))
         .within(clients());
   }
 
@@ -64,7 +71,7 @@ record Group(
   }
 
   private Piece clients() {
-    List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).toList();
+    List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).distinct().toList();
     return Logs.anyClient(NAME, nodes, demand).watchedBy("repairs", Repairs::new);
   }
 }

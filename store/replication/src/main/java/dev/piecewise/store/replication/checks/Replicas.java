@@ -30,13 +30,15 @@ public final class Replicas {
     return real(name, members, List.of(), TINY);
   }
 
-  /** The members are founders, and the spares start on empty disks. */
+  /** The spares start on empty disks, even if they are members. The other members are founders. */
   public static Piece real(
       String name, List<Integer> members, List<Integer> spares, ReplicationSettings settings) {
     Piece piece =
         Piece.real("replication").bind(_ -> new Replica(settings), Log.REPLICA, Raft.PEER);
     for (int node : members) {
-      piece = piece.startOn(Log.REPLICA.at(node, name), Replication.foundingRows(members));
+      if (!spares.contains(node)) {
+        piece = piece.startOn(Log.REPLICA.at(node, name), Replication.foundingRows(members));
+      }
     }
     for (int node : spares) {
       piece = piece.start(Log.REPLICA.at(node, name));

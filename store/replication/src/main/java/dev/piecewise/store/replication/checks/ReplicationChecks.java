@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 public final class ReplicationChecks implements Suite {
   @Override
   public List<Check> checks() {
-    return Stream.concat(DeepChecks.all().stream(), ExhaustiveChecks.all().stream()).toList();
+    return Stream.of(DeepChecks.all(), ExhaustiveChecks.all(), DamageChecks.all())
+        .flatMap(List::stream)
+        .toList();
   }
 }

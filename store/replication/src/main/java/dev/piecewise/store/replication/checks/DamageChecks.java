@@ -1,0 +1,72 @@
+package dev.piecewise.store.replication.checks;
+
+import static dev.piecewise.machine.Crash.EMPTY_DISK;
+import static dev.piecewise.machine.Crash.INTACT_DISK;
+import static dev.piecewise.machine.Crash.OLDER_DISK;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.replication.ReplicationSettings.Batching;
+import java.util.List;
+
+/** What a node's repairs leave its replicas with, and clients that cannot keep up. */
+final class DamageChecks {
+  private static final Crash[] RESTARTS = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
+  private static final Bounds STORMY = Bounds.standard().crashes(4).damagedDisks(3).timers(40);
+
+  /**
+   * A node sets a damaged log aside and keeps its table. A founder's older disk never goes back so
+   * far, but that of a member which began with nothing does.
+   */
+  private static final Group LOSING_A_LOG = Group.ofThree(new Demand(4, 2, 3)).withSpares(1);
+
+  private static final Group SLOW =
+      Group.ofThree(new Demand(8, 1, 3).atPace(1))
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1)));
+
+  private DamageChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        losingALog(LOSING_A_LOG.safety("lost-log", RESTARTS)).search(deep(STORMY, 2_000)),
+        losingALog(LOSING_A_LOG.refinement("lost-log", RESTARTS)).search(deep(STORMY, 1_000)),
+        losingALog(LOSING_A_LOG.progress("lost-log", RESTARTS)).search(deep(STORMY, 1_000)),
+        SLOW.safety("slow-client", RESTARTS)
+            .reachesMark("entries refused")
+            .search(deep(STORMY, 1_000)),
+        SLOW.progress("slow-client", RESTARTS)
+            .reachesMark("entries refused", "lead left to a deputy")
+            .search(deep(STORMY, 3_000)),
+        Group.ofThree(new Demand(3, 1, 1))
+            .promises("two-lost-logs")
+            .faults(Faults.lossy().crashing(EMPTY_DISK))
+            .damageOnlyWhen("no lost log has begun to fill again", DamageChecks::noneIsRefilling)
+            .reachesMark("too many logs lost")
+            .search(deep(STORMY.crashes(2).damagedDisks(2), 6_000)));
+  }
+
+  private static Check losingALog(Check check) {
+    return check.reaches(
+        "a blank log beside a client that has saved",
+        view -> States.any(view, each -> isBlank(each) && each.applied() > 0 && !each.fetching()));
+  }
+
+  private static boolean noneIsRefilling(View view) {
+    return (view.crashes() == 0 || view.inFlight() == 0)
+        && !States.any(view, each -> !each.trusted() && !isBlank(each));
+  }
+
+  private static boolean isBlank(ReplicaStatus replica) {
+    return replica.members().voters().isEmpty();
+  }
+
+  private static Search deep(Bounds bounds, long runs) {
+    return Group.onceFounded(Search.deep(bounds, runs, 400));
+  }
+}
