@@ -1,5 +1,6 @@
 package dev.piecewise.machine;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,6 +29,21 @@ public interface Disk {
 
   /** Makes the changes in order, as one write. */
   void write(List<? extends Change> changes);
+
+  /** The same with one more change at the end. Unlike joining the lists, it keeps one packed. */
+  default void write(List<? extends Change> changes, Change last) {
+    var all = new ArrayList<Change>(changes);
+    all.add(last);
+    write(all);
+  }
+
+  /**
+   * An equal, immutable list that may be cheaper to send, store and write many times, as long as
+   * nobody looks inside it.
+   */
+  default List<Change> pack(List<Change> changes) {
+    return List.copyOf(changes);
+  }
 
   default void put(Bytes key, Object value) {
     write(List.of(new Put(key, value)));

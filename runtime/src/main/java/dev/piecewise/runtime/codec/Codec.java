@@ -62,6 +62,10 @@ public final class Codec {
    * @throws MalformedValue whatever is wrong with the bytes
    */
   public Object decode(byte[] bytes, int offset, int length) {
+    return decode(anyValue, bytes, offset, length);
+  }
+
+  static Object decode(Shape anyValue, byte[] bytes, int offset, int length) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
       Object value = anyValue.read(in, 0);

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.codec;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import dev.piecewise.machine.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,9 @@ import java.util.TreeSet;
  */
 record ContainerShape(Kind kind, Shape first, Shape second) implements Shape {
   private static final int NULL_FIELD = FIRST_FIELD + 1;
+
+  /** The only field of {@link PackedChanges}. */
+  private static final int PACKED_FIELD = FIRST_FIELD + 2;
 
   /** A declared type gets the first of these that it can hold. */
   enum Kind {
@@ -55,6 +59,10 @@ record ContainerShape(Kind kind, Shape first, Shape second) implements Shape {
 
   @Override
   public void write(CodedOutputStream out, Object value) throws IOException {
+    if (value instanceof PackedChanges packed && holdsChanges()) {
+      out.writeByteArray(PACKED_FIELD, packed.bytes());
+      return;
+    }
     switch (kind) {
       case LIST, SET, SORTED_SET -> {
         for (Object element : (Collection<?>) value) {
@@ -75,6 +83,12 @@ record ContainerShape(Kind kind, Shape first, Shape second) implements Shape {
     }
   }
 
+  private boolean holdsChanges() {
+    return kind == Kind.LIST
+        && first instanceof OpenShape open
+        && open.bound() == Disk.Change.class;
+  }
+
   private static void writeElement(CodedOutputStream out, Shape shape, Object element)
       throws IOException {
     if (element == null) {
@@ -86,9 +100,15 @@ record ContainerShape(Kind kind, Shape first, Shape second) implements Shape {
 
   @Override
   public Object read(CodedInputStream in, int depth) throws IOException {
+    int tag = in.readTag();
+    if (tag == Shape.tag(PACKED_FIELD, WireFormat.WIRETYPE_LENGTH_DELIMITED) && holdsChanges()) {
+      byte[] bytes = in.readByteArray();
+      Shape.expectEnd(in);
+      return PackedChanges.read(new OpenShape(((OpenShape) first).catalog(), Object.class), bytes);
+    }
     var elements = new ArrayList<Object>();
     boolean hasNull = false;
-    for (int tag = in.readTag(); !Shape.isEnd(tag); tag = in.readTag()) {
+    for (; !Shape.isEnd(tag); tag = in.readTag()) {
       if (WireFormat.getTagFieldNumber(tag) == FIRST_FIELD) {
         elements.add(Shape.readField(in, tag, elements.size() % 2 == 0 ? first : second, depth));
       } else if (tag == Shape.tag(NULL_FIELD, WireFormat.WIRETYPE_VARINT) && in.readBool()) {

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.codec;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Encodes into an array that it reuses. Not thread-safe. */
@@ -15,6 +16,7 @@ public final class Encoder {
 
   private final Shape anyValue;
   private byte[] array = new byte[FIRST_BYTES];
+  private final ByteBuffer packingSpace = ByteBuffer.allocate(FIRST_BYTES);
   private int length;
 
   Encoder(Shape anyValue) {
@@ -51,6 +53,14 @@ public final class Encoder {
   public byte[] encodeToArray(Object value) {
     int encoded = encode(value);
     return Arrays.copyOf(array, encoded);
+  }
+
+  Shape anyValue() {
+    return anyValue;
+  }
+
+  ByteBuffer packingSpace() {
+    return packingSpace.clear();
   }
 
   /** Holds the last value until the next is encoded. */

@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.disk;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.codec.PackedChanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,9 +16,9 @@ import java.util.function.BiConsumer;
  * {@link #forEachSurvivor}.
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffer is a whole array.
-final class Pending {
+final class Pending implements PackedChanges.Visitor {
   /** The value of a deleted row. No value encodes to nothing. */
-  static final byte[] DELETED = new byte[0];
+  private static final byte[] DELETED = new byte[0];
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int FIRST_SLOTS = 1024;
@@ -52,22 +53,20 @@ final class Pending {
     return bytes() == 0 && ranges.isEmpty();
   }
 
-  void add(Bytes key, byte[] value, int length) {
-    int needed = Math.addExact(bytes(), HEADER_BYTES + key.length() + length);
+  @Override
+  public void row(byte[] bytes, int keyAt, int keyLength, int valueLength) {
+    int needed = Math.addExact(bytes(), HEADER_BYTES + keyLength + valueLength);
     if (needed > rows.capacity()) {
       rows = ByteBuffer.allocate(Math.max(needed, rows.capacity() / 2 * 3)).put(rows.flip());
     }
-    rows.putInt(key.length()).putInt(length).put(key.unwrap()).put(value, 0, length);
+    rows.putInt(keyLength).putInt(valueLength).put(bytes, keyAt, keyLength + valueLength);
   }
 
-  void deleteRange(Bytes from, Bytes to) {
-    ranges.add(new Range(from, to, bytes()));
-  }
-
-  /** Takes back everything since there were so many bytes and ranges, before any {@link #find}. */
-  void undoSince(int bytes, int rangeCount) {
-    rows.position(bytes);
-    ranges.subList(rangeCount, ranges.size()).clear();
+  @Override
+  public void deleteRange(Bytes from, Bytes to) {
+    if (from.compareTo(to) < 0) {
+      ranges.add(new Range(from, to, bytes()));
+    }
   }
 
   List<Range> ranges() {

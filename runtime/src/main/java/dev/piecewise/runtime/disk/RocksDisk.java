@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Encoder;
+import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +27,21 @@ record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> fl
 
   @Override
   public void write(List<? extends Change> changes) {
-    rows.write(changes, encoders.get());
+    rows.write(packed(changes));
+  }
+
+  @Override
+  public void write(List<? extends Change> changes, Change last) {
+    rows.write(packed(changes), packed(List.of(last)));
+  }
+
+  @Override
+  public List<Change> pack(List<Change> changes) {
+    return packed(changes);
+  }
+
+  private PackedChanges packed(List<? extends Change> changes) {
+    return PackedChanges.of(changes, encoders.get());
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Filter;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
@@ -22,7 +23,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
-/** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
+/** How RocksDB is tuned: for point reads of small rows, with ten bits of memory for each. */
 final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int SORTED_RUNS = 8;
@@ -52,17 +53,14 @@ final class RocksOptions implements AutoCloseable {
           }
         };
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.5);
-    // Indexes and filters are charged to the cache, in pieces so that a miss on one is cheap.
+    // Most reads are of ids that are not there, and ask a filter in every sorted run. So filters
+    // stay whole and in memory. Indexes are charged to the cache, in pieces.
     var tables =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(bloom)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true)
-            .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinTopLevelIndexAndFilter(true)
-            .setPinL0FilterAndIndexBlocksInCache(true);
+            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     database =
         withFileChecksums()
             .setListeners(List.of(errors))

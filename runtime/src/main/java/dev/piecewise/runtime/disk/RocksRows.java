@@ -3,7 +3,7 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.runtime.codec.Encoder;
+import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -119,35 +119,13 @@ final class RocksRows {
     }
   }
 
-  synchronized void write(List<? extends Disk.Change> changes, Encoder encoder) {
-    int bytesBefore = open.bytes();
-    int rangesBefore = open.ranges().size();
-    try {
-      for (Disk.Change change : changes) {
-        hold(change, encoder);
-      }
-    } catch (RuntimeException e) {
-      // Half a write must not stay behind for a later spill.
-      open.undoSince(bytesBefore, rangesBefore);
-      throw e;
+  /** All of them together are one write. */
+  synchronized void write(PackedChanges... parts) {
+    for (PackedChanges part : parts) {
+      part.visit(open);
     }
     if (open.bytes() >= FULL_BYTES || open.ranges().size() >= MOST_RANGES) {
       seal();
-    }
-  }
-
-  private void hold(Disk.Change change, Encoder encoder) {
-    switch (change) {
-      case Disk.Put(Bytes key, Object value) -> {
-        int length = encoder.encode(value);
-        open.add(key, encoder.array(), length);
-      }
-      case Disk.Delete(Bytes key) -> open.add(key, Pending.DELETED, 0);
-      case Disk.DeleteRange(Bytes from, Bytes to) -> {
-        if (from.compareTo(to) < 0) {
-          open.deleteRange(from, to);
-        }
-      }
     }
   }
 

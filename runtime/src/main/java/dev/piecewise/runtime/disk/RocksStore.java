@@ -31,7 +31,7 @@ import org.rocksdb.util.Environment;
  */
 public final class RocksStore implements DiskStore {
   /**
-   * @param cacheBytes for data, indexes and filters together
+   * @param cacheBytes for data and indexes together
    * @param memtableBytes there are up to three
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    */

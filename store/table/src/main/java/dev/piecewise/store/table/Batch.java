@@ -7,14 +7,19 @@ import java.util.List;
 /**
  * The log's command. It is <em>blind</em>: what it does to a key never depends on what the table
  * holds. So followers never read, and applying a batch to a row that is newer does no lasting harm.
+ *
+ * @param changes immutable, and not copied here: a {@linkplain Disk#pack packed} list stays packed
  */
-public record Batch(List<Disk.Change> changes) implements Log.Sized {
-  public Batch {
-    changes = List.copyOf(changes);
+public record Batch(List<Disk.Change> changes, int sizeBytes) implements Log.Sized {
+  public Batch(List<Disk.Change> changes) {
+    this(List.copyOf(changes), sizeOf(changes));
   }
 
-  @Override
-  public int sizeBytes() {
+  static Batch packed(List<Disk.Change> changes, Disk disk) {
+    return new Batch(disk.pack(changes), sizeOf(changes));
+  }
+
+  private static int sizeOf(List<Disk.Change> changes) {
     int bytes = 0;
     for (Disk.Change change : changes) {
       bytes += Sizes.of(change);

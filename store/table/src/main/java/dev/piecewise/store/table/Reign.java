@@ -40,7 +40,7 @@ final class Reign {
     switch (request) {
       case Table.Write write -> {
         Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
-        ask(new Log.Propose(number, new Batch(write.changes())), context);
+        ask(new Log.Propose(number, Batch.packed(write.changes(), context.disk())), context);
       }
       case Table.Query query when proven -> answer(query, table, context);
       case Table.Query query -> waiting.add(query);

@@ -38,10 +38,7 @@ public final class StoredTable {
   /** The position goes into the same write as the rows, so no crash can part them. */
   void apply(long next, Batch batch, Disk disk) {
     Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
-    var changes = new ArrayList<Disk.Change>(batch.changes().size() + 1);
-    changes.addAll(batch.changes());
-    changes.add(new Disk.Put(POSITION_KEY, next));
-    disk.write(changes);
+    disk.write(batch.changes(), new Disk.Put(POSITION_KEY, next));
     position = next;
   }
 
