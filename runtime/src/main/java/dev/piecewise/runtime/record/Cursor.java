@@ -124,7 +124,8 @@ final class Cursor implements Closeable {
 
   private void add(Watched watched, Kind kind, Ref<?> to, Object message) {
     if (watched != null) {
-      here.add(new Recorded(stamp, watched.subject(), watched.machine(), kind, to, message));
+      int bytes = message == null ? 0 : records.length;
+      here.add(new Recorded(stamp, watched.subject(), watched.machine(), kind, to, message, bytes));
     }
   }
 

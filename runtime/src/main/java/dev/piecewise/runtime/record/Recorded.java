@@ -9,4 +9,4 @@ import dev.piecewise.machine.Ref;
  * @param to where the message went; null, like the message, if there was none
  */
 public record Recorded(
-    long stamp, String subject, Ref<?> machine, Kind kind, Ref<?> to, Object message) {}
+    long stamp, String subject, Ref<?> machine, Kind kind, Ref<?> to, Object message, int bytes) {}

@@ -1,0 +1,14 @@
+package dev.piecewise.checker.conform;
+
+import dev.piecewise.checker.Verdict;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * What came of one follower, or of a gap.
+ *
+ * @param messages how many the model explained
+ * @param detail empty if it passed
+ */
+public record Finding(
+    String name, Verdict verdict, long messages, String detail, Optional<Path> excerpt) {}

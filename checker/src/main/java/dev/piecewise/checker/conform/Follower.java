@@ -1,0 +1,21 @@
+package dev.piecewise.checker.conform;
+
+/**
+ * A model that keeps up with a recording. A {@link Searching} one needs no help, and suits a small
+ * model with little traffic. A {@link Guided} one keeps up with a busy service.
+ */
+public sealed interface Follower permits Guided, Searching {
+  /** What is checked, such as "the log of shard 7". It differs from every other follower's. */
+  String name();
+
+  /**
+   * Takes the next entry.
+   *
+   * @throws Unexplained if the model cannot do what the recording shows, or rejects an input
+   * @throws Lost if it cannot tell
+   */
+  void follow(Entry entry);
+
+  /** How many messages the model has taken, or been seen to send. */
+  long explained();
+}

@@ -1,0 +1,26 @@
+package dev.piecewise.checker.conform;
+
+/**
+ * Says which of a model's steps explain a recording, so that nothing has to be searched. It may use
+ * anything in the recording, hidden messages and the near future included.
+ *
+ * <p>A guide is not trusted. It can take only steps that the model offers, and what they send must
+ * be what was recorded. So a wrong guide raises a false alarm, and never hides a true one.
+ *
+ * <p>It is written into excerpts along with its model, so it keeps no lambdas in its fields.
+ */
+public interface Guide<M> {
+  /** Sees each entry as it comes, which may be before earlier ones have been followed. */
+  default void foresee(Entry entry) {}
+
+  /** Whether enough of the future has been seen to follow this entry. */
+  default boolean isReadyFor(Entry entry) {
+    return true;
+  }
+
+  /** Takes any hidden steps, and then the one that sends this entry's message. */
+  void explain(Entry sent, Steering<M> steering);
+
+  /** Sees each entry once it has been followed, and may take hidden steps. */
+  default void notice(Entry entry, Steering<M> steering) {}
+}
