@@ -1,6 +1,6 @@
 package dev.piecewise.checker.conform;
 
-import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.conform.Finding.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

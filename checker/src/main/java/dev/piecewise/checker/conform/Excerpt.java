@@ -70,8 +70,8 @@ public final class Excerpt {
       in.skip(MAGIC.length);
       excerpt = (Excerpt) Pickling.forFiles().readClassAndObject(in);
       follower = (Follower) excerpt.kryo().readClassAndObject(new Input(excerpt.follower));
-    } catch (KryoException | ClassCastException | IndexOutOfBoundsException failure) {
-      throw new DamagedTrace(file + " is damaged, or its model has changed: " + failure);
+    } catch (KryoException | ClassCastException | IndexOutOfBoundsException _) {
+      throw new DamagedTrace(file, "it is damaged, or the fields of its model have changed");
     }
     try {
       excerpt.entries.forEach(follower::follow);

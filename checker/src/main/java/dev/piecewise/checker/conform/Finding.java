@@ -1,6 +1,5 @@
 package dev.piecewise.checker.conform;
 
-import dev.piecewise.checker.Verdict;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -11,4 +10,10 @@ import java.util.Optional;
  * @param detail empty if it passed
  */
 public record Finding(
-    String name, Verdict verdict, long messages, String detail, Optional<Path> excerpt) {}
+    String name, Verdict verdict, long messages, String detail, Optional<Path> excerpt) {
+  public enum Verdict {
+    PASS,
+    FAIL,
+    INCONCLUSIVE
+  }
+}
