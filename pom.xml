@@ -19,6 +19,7 @@
     <module>store/table</module>
     <module>store/participant</module>
     <module>store/coordinator</module>
+    <module>store/placement</module>
     <module>store/server</module>
     <module>store/proof</module>
     <module>audit</module>
@@ -71,6 +72,11 @@
       <dependency>
         <groupId>dev.piecewise</groupId>
         <artifactId>piecewise-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-placement</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

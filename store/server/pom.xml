@@ -36,6 +36,10 @@
       <artifactId>piecewise-coordinator</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-placement</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -7,9 +7,13 @@ import dev.piecewise.cli.bench.DemoCommand;
 import dev.piecewise.cli.bugs.PlantCommand;
 import dev.piecewise.cli.check.CheckCommand;
 import dev.piecewise.cli.check.ReplayCommand;
+import dev.piecewise.cli.cluster.AddCommand;
 import dev.piecewise.cli.cluster.DownCommand;
+import dev.piecewise.cli.cluster.DrainCommand;
 import dev.piecewise.cli.cluster.LocateCommand;
+import dev.piecewise.cli.cluster.MoveCommand;
 import dev.piecewise.cli.cluster.NodeCommand;
+import dev.piecewise.cli.cluster.SplitCommand;
 import dev.piecewise.cli.cluster.StartCommand;
 import dev.piecewise.cli.cluster.StatusCommand;
 import dev.piecewise.cli.cluster.UpCommand;
@@ -39,6 +43,10 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       LocateCommand.class,
+      SplitCommand.class,
+      MoveCommand.class,
+      DrainCommand.class,
+      AddCommand.class,
       BenchCommand.class,
       AuditCommand.class,
     })

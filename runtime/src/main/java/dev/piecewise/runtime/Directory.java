@@ -29,12 +29,12 @@ final class Directory {
 
   Directory(List<Binding> all) {
     for (Binding binding : all) {
-      for (Interface<?> face : binding.faces()) {
-        if (bindings.put(face, binding) != null) {
-          throw new IllegalArgumentException(face + " is bound twice");
-        }
+      if (bindings.put(binding.main(), binding) != null) {
+        throw new IllegalArgumentException(binding.main() + " is bound twice");
       }
     }
+    // Classes may share an interface that is the main one of neither, as two clients of a table do.
+    all.forEach(binding -> binding.faces().forEach(face -> bindings.putIfAbsent(face, binding)));
   }
 
   /** Comes after construction, since the lanes need the directory too. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster on this machine, with a process for each node. */
 public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure tenure) {
@@ -57,16 +58,51 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         Ports.requireFree(cluster.config.nodes());
         Folders.writeConfig(folder.configFile(), cluster.config);
       }
-      cluster.launch(cluster.ids());
+      cluster.launch(cluster.ids(), List.of());
       cluster.awaitServing();
       return cluster;
     }
   }
 
-  /** Starts one node on whatever its folder holds, and returns once it answers. */
-  public void start(int id) throws IOException, InterruptedException {
+  /**
+   * Has the directory admit more nodes, and starts them. A node is admitted by its address, so this
+   * can be repeated if it is cut short.
+   */
+  static LocalCluster add(ClusterFolder folder, int count, boolean coordinatorOnly)
+      throws IOException, InterruptedException {
+    in(folder);
     try (var _ = folder.lock()) {
-      launch(List.of(id));
+      LocalCluster cluster = in(folder);
+      int first = cluster.config.nodes().size();
+      for (int id = first; id < first + count; id++) {
+        cluster = cluster.admit(id, coordinatorOnly);
+      }
+      cluster.launch(cluster.ids().subList(first, first + count), List.of());
+      cluster.await(CATCH_UP_LIMIT, status -> status.nodes().getLast().state() == Status.Life.UP);
+      return cluster;
+    }
+  }
+
+  private LocalCluster admit(int id, boolean coordinatorOnly)
+      throws IOException, InterruptedException {
+    var member = Ports.member(id, config.node(0).client().port(), coordinatorOnly).asJoined();
+    Ports.requireFree(List.of(member));
+    Survey survey = survey();
+    boolean taken = id < survey.config().nodes().size() && !survey.config().node(id).equals(member);
+    if (taken
+        || Petition.requireDone(Petition.toJoin(member).put(survey, Joining.LIMIT)).node() != id) {
+      throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
+    }
+    var grown =
+        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member)).toList());
+    Folders.writeConfig(folder.configFile(), grown);
+    return new LocalCluster(folder, grown, tenure);
+  }
+
+  /** Starts one node on whatever its folder holds, and returns once it answers. */
+  public void start(int id, String... flags) throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      launch(List.of(id), List.of(flags));
     }
   }
 
@@ -134,7 +170,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /** Sees to it that these nodes answer. If one cannot start, stops those that it started. */
-  private void launch(List<Integer> ids) throws IOException, InterruptedException {
+  private void launch(List<Integer> ids, List<String> flags)
+      throws IOException, InterruptedException {
     Map<Integer, Process> spawned = new HashMap<>();
     Instant deadline = Instant.now().plus(START_LIMIT);
     boolean launched = false;
@@ -142,7 +179,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       List<Integer> silent = survey().silentAmong(ids);
       while (!silent.isEmpty()) {
         for (int id : silent) {
-          keepStarting(id, spawned);
+          keepStarting(id, flags, spawned);
         }
         if (Instant.now().isAfter(deadline)) {
           throw new Exit(
@@ -163,12 +200,13 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /** A process that is not ours may be starting, paused or dying, so it is left to show which. */
-  private void keepStarting(int id, Map<Integer, Process> spawned) throws IOException {
+  private void keepStarting(int id, List<String> flags, Map<Integer, Process> spawned)
+      throws IOException {
     var node = new NodeProcess(folder, id);
     Process ours = spawned.get(id);
     if (ours == null && node.find().isEmpty()) {
       Ports.requireFree(List.of(config.node(id)));
-      spawned.put(id, node.spawn(processorsForEach(), tenure));
+      spawned.put(id, node.spawn(processorsForEach(), tenure, flags));
     } else if (ours != null && !ours.isAlive()) {
       throw ours.exitValue() == Exit.BAD_INPUT
           ? new Exit(Exit.BAD_INPUT, "node " + id + " cannot start: " + node.lastWords())

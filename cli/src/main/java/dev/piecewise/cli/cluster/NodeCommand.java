@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,17 +26,21 @@ import picocli.CommandLine.Spec;
       "Runs one node in the foreground, for real machines.",
       "Every node gets the same description of the cluster, from a file or from flags. To make a"
           + " new cluster, first run this once with --found for each node. A node that starts on an"
-          + " empty folder never founds anything: it waits to copy its shards from the others."
+          + " empty folder never founds anything: it waits to copy its shards from the others.",
+      "A new node enters a running cluster with --join, and is started the same way ever after."
     })
 public final class NodeCommand implements Callable<Integer> {
+  static final String ACCEPT_RISK =
+      "Trusts the data folder to be the latest, for when another node is gone for good. If it is"
+          + " an old copy, confirmed writes may be lost.";
+
   @Spec private CommandSpec spec;
 
   @Option(
       names = "--id",
       paramLabel = "K",
-      required = true,
-      description = "This node's place in the list, from 0.")
-  private int id;
+      description = "This node's place in the list, from 0. With --join, it is given one.")
+  private Integer givenId;
 
   @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
   private Path data;
@@ -45,6 +50,9 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--until-end-of-input", description = "Stops when standard input is closed.")
   private boolean untilEndOfInput;
+
+  @Option(names = "--accept-risk", description = ACCEPT_RISK)
+  private boolean acceptRisk;
 
   @ArgGroup(multiplicity = "1")
   private Description description;
@@ -57,6 +65,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     @ArgGroup(exclusive = false)
     Flags flags;
+
+    @ArgGroup(exclusive = false)
+    Joining joining;
   }
 
   private static final class Flags {
@@ -85,19 +96,30 @@ public final class NodeCommand implements Callable<Integer> {
       coordinators.forEach(addresses -> nodes.add(member(addresses, true)));
       return new ClusterConfig(name, shards, nodes, null);
     }
+  }
 
-    private static Member member(String addresses, boolean coordinatorOnly) {
-      String[] both = addresses.split(",", -1);
-      if (both.length != 2) {
-        throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
-      }
-      return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
+  static Member member(String addresses, boolean coordinatorOnly) {
+    String[] both = addresses.split(",", -1);
+    if (both.length != 2) {
+      throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
     }
+    return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
   }
 
   @Override
   public Integer call() throws Exception {
-    ClusterConfig config = Exit.onBadInput(this::config);
+    Joining joining = description.joining;
+    if (joining == null ? givenId == null : givenId != null || found) {
+      throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
+    }
+    ClusterConfig given = joining == null ? Exit.onBadInput(this::described) : joining.enter(data);
+    ClusterConfig config = Exit.onBadInput(() -> tuned(given));
+    int id =
+        joining == null
+            ? givenId
+            : joining
+                .idIn(config)
+                .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
     Member self = Exit.onBadInput(() -> config.node(id));
     var out = spec.commandLine().getOut();
     if (found) {
@@ -105,7 +127,14 @@ public final class NodeCommand implements Callable<Integer> {
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
-    Keeper.keep(data, onFailure -> StoreNode.start(config, id, data, onFailure));
+    // The operator vouched for the folder as it was, not for what a later fault leaves of it.
+    var vouched = new AtomicBoolean(acceptRisk);
+    Keeper.keep(
+        data,
+        onFailure -> {
+          StoreNode node = StoreNode.start(config, id, data, onFailure);
+          return vouched.getAndSet(false) ? node.acceptRisk() : node;
+        });
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
     if (untilEndOfInput) {
@@ -116,11 +145,13 @@ public final class NodeCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
-  private ClusterConfig config() {
-    ClusterConfig given =
-        description.file == null
-            ? description.flags.config()
-            : Folders.readConfig(description.file);
+  private ClusterConfig described() {
+    return description.file == null
+        ? description.flags.config()
+        : Folders.readConfig(description.file);
+  }
+
+  private ClusterConfig tuned(ClusterConfig given) {
     return new ClusterConfig(
         given.name(), given.shards(), given.nodes(), tuning.applyTo(given.tuning()));
   }

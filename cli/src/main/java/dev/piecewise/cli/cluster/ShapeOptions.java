@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Tuning;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -62,23 +63,33 @@ public final class ShapeOptions {
         Tuning.DEFAULT);
   }
 
+  /** A script that repeats the founding flags still works once nodes have been added. */
   private ClusterConfig resumed(ClusterConfig before) {
     int holders = before.holders().size();
-    return config(
-        before.name(),
-        unchanged("--nodes", nodes, holders),
-        unchanged("--shards", shards, before.shards()),
-        unchanged("--coordinators", coordinators, before.nodes().size() - holders),
-        requireNonNullElse(port, before.node(0).client().port()),
-        before.tuning());
+    int founders = before.founders().size();
+    if (nodes != null && nodes != holders) {
+      requireUnchanged("--nodes", nodes, founders);
+    }
+    requireUnchanged("--shards", shards, before.shards());
+    if (coordinators != null && coordinators != before.nodes().size() - holders) {
+      requireUnchanged(
+          "--coordinators", coordinators, before.foundingChart().members().size() - founders);
+    }
+    int firstPort = requireNonNullElse(port, before.node(0).client().port());
+    var members = new ArrayList<ClusterConfig.Member>();
+    for (ClusterConfig.Member was : before.nodes()) {
+      var member = Ports.member(members.size(), firstPort, was.coordinatorOnly());
+      members.add(was.joined() ? member.asJoined() : member);
+    }
+    return new ClusterConfig(
+        before.name(), before.shards(), members, tuning.applyTo(before.tuning()));
   }
 
-  private static int unchanged(String flag, Integer given, int founded) {
+  private static void requireUnchanged(String flag, Integer given, int founded) {
     if (given != null && given != founded) {
       throw new IllegalArgumentException(
           "the cluster in this folder was founded with " + flag + " " + founded + ", not " + given);
     }
-    return founded;
   }
 
   private ClusterConfig config(

@@ -8,17 +8,34 @@ import java.util.Locale;
 /**
  * The state of a cluster, as {@code status --json} prints it. What is not known is null.
  *
- * @param directoryLeader null as long as the shard map is fixed, and so needs no directory
+ * @param directoryLeader null while the directory has none, which stops only resharding
  * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
  */
-public record Status(List<Node> nodes, List<Shard> shards, Integer directoryLeader, long inDoubt) {
+public record Status(
+    List<Node> nodes,
+    List<Shard> shards,
+    Integer directoryLeader,
+    List<Integer> directoryReplicas,
+    long inDoubt) {
   /** A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach. */
   public record Node(
-      int id, Address client, Address peer, Long pid, String data, Life state, long coordinated) {}
+      int id,
+      Address client,
+      Address peer,
+      Long pid,
+      String data,
+      Life state,
+      long coordinated,
+      boolean drained) {}
 
   /** A shard. Each of its {@code slots} is a first and a last slot. */
   public record Shard(
-      int id, List<List<Integer>> slots, List<Integer> replicas, Integer leader, Health state) {}
+      int id,
+      List<List<Integer>> slots,
+      List<Integer> replicas,
+      Integer leader,
+      Health state,
+      boolean pinned) {}
 
   public enum Life {
     UP,
@@ -37,7 +54,9 @@ public record Status(List<Node> nodes, List<Shard> shards, Integer directoryLead
     HEALTHY,
     /** It serves, but would not if it lost another replica. */
     DEGRADED,
-    UNAVAILABLE;
+    UNAVAILABLE,
+    /** It serves, and is being moved or split. */
+    MOVING;
 
     @JsonValue
     @Override
@@ -53,6 +72,10 @@ public record Status(List<Node> nodes, List<Shard> shards, Integer directoryLead
   public boolean allHealthy() {
     return count(Health.HEALTHY) == shards.size()
         && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING);
+  }
+
+  public long heldBy(int node) {
+    return shards.stream().filter(shard -> shard.replicas().contains(node)).count();
   }
 
   public long ledBy(int node) {

@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
+import java.util.Comparator;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,23 +44,30 @@ public final class StatusCommand implements Runnable {
           node.client(),
           node.peer(),
           Objects.toString(node.pid(), "-"),
-          status.shards().stream().filter(shard -> shard.replicas().contains(node.id())).count(),
+          node.drained() ? "(" + status.heldBy(node.id()) + ")" : status.heldBy(node.id()),
           status.ledBy(node.id()),
           node.coordinated());
     }
+    if (status.nodes().stream().anyMatch(Status.Node::drained)) {
+      out.println("A node whose holdings are in brackets is drained.");
+    }
+    out.printf(
+        "%nThe directory is on nodes %s, leader %s.",
+        status.directoryReplicas(), Objects.toString(status.directoryLeader(), "none"));
   }
 
   private static void printShards(Status status, PrintWriter out) {
     out.printf(
-        "%n%d shards: %d healthy, %d degraded, %d unavailable. Votes in doubt: %d.%n",
+        "%n%d shards: %d healthy, %d degraded, %d unavailable, %d moving. Votes in doubt: %d.%n",
         status.shards().size(),
         status.count(Health.HEALTHY),
         status.count(Health.DEGRADED),
         status.count(Health.UNAVAILABLE),
+        status.count(Health.MOVING),
         status.inDoubt());
     status.shards().stream()
         .filter(shard -> shard.state() != Health.HEALTHY)
-        .sorted((one, other) -> other.state().compareTo(one.state()))
+        .sorted(Comparator.comparing(shard -> shard.state() != Health.UNAVAILABLE))
         .limit(MOST_SHARDS_LISTED)
         .forEach(
             shard ->

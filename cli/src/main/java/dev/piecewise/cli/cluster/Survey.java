@@ -6,8 +6,8 @@ import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
-import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.Atlas;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.NodeReport;
@@ -24,9 +24,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** What each node said of itself just now, by id, and what follows for the cluster. */
-public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
+/**
+ * What each node said of itself just now, by id, and what follows for the cluster.
+ *
+ * @param config with every node that has joined
+ * @param atlas the latest that any of them has; the founding one if none answers
+ */
+public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport> reports) {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   /** Learns from one node who the others are. */
@@ -39,19 +45,40 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
     return of(config, SILENCE);
   }
 
-  /** Asks all nodes at once. A stranger at a node's address counts as silence. */
-  public static Survey of(ClusterConfig config, Duration patience) {
+  /** Asks all nodes at once, and then any more that they know of. */
+  public static Survey of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
+    askAll(given, 0, patience, reports);
+    Atlas atlas =
+        reports.values().stream()
+            .sorted(Comparator.comparing(NodeReport::epoch).reversed())
+            .map(report -> given.node(report.id()).client())
+            .flatMap(node -> ask(node, "CHART", Atlas.class, patience).stream())
+            .findFirst()
+            .orElseGet(() -> Atlas.founding(given));
+    int known = given.nodes().size();
+    ClusterConfig config =
+        given.withNodes(
+            Stream.concat(given.nodes().stream(), atlas.config().nodes().stream().skip(known))
+                .toList());
+    askAll(config, known, patience, reports);
+    return new Survey(config, atlas, reports);
+  }
+
+  /** A stranger at a node's address counts as silence. */
+  private static void askAll(
+      ClusterConfig config, int first, Duration patience, Map<Integer, NodeReport> reports) {
+    String identity = config.identity();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (ClusterConfig.Member member : config.nodes()) {
+      for (int each = first; each < config.nodes().size(); each++) {
+        int id = each;
         threads.execute(
             () ->
-                ask(member.client(), "NODE", NodeReport.class, patience)
-                    .filter(report -> report.identity().equals(config.identity()))
-                    .ifPresent(report -> reports.put(report.id(), report)));
+                ask(config.node(id).client(), "NODE", NodeReport.class, patience)
+                    .filter(report -> report.identity().equals(identity) && report.id() == id)
+                    .ifPresent(report -> reports.put(id, report)));
       }
     }
-    return new Survey(config, reports);
   }
 
   private static <T> Optional<T> ask(
@@ -67,10 +94,8 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
 
   /** As much as a client may know. */
   public Cluster forClients() {
-    ShardMap map = config.shardMap();
     return new Cluster(
-        config.nodes().stream().map(member -> member.client().resolve()).toList(),
-        slot -> map.ownerOf(slot).shard());
+        config.nodes().stream().map(member -> member.client().resolve()).toList(), atlas::shardOf);
   }
 
   List<Integer> silentAmong(List<Integer> ids) {
@@ -83,10 +108,11 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
 
   /** The status, with what is known by other means of nodes that did not answer. */
   Status status(IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
-    ShardMap map = config.shardMap();
+    Map<Integer, Replica> directory = new TreeMap<>();
     Map<Integer, Map<Integer, Replica>> byShard = new TreeMap<>();
     long inDoubt = 0;
     for (NodeReport report : reports.values()) {
+      Optional.ofNullable(report.directory()).ifPresent(it -> directory.put(report.id(), it));
       for (Replica replica : report.replicas()) {
         byShard.computeIfAbsent(replica.shard(), _ -> new TreeMap<>()).put(report.id(), replica);
         inDoubt += replica.inDoubt();
@@ -94,10 +120,11 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
     }
     return new Status(
         IntStream.range(0, config.nodes().size()).mapToObj(id -> node(id, pidOf, dataOf)).toList(),
-        map.owners().stream()
-            .map(owner -> shard(map, owner, byShard.getOrDefault(owner.shard(), Map.of())))
+        atlas.shards().stream()
+            .map(shard -> shard(shard, byShard.getOrDefault(shard.id(), Map.of())))
             .toList(),
-        null,
+        leaderAmong(directory).orElse(null),
+        atlas.directory().stream().sorted().toList(),
         inDoubt);
   }
 
@@ -105,35 +132,62 @@ public record Survey(ClusterConfig config, Map<Integer, NodeReport> reports) {
     Address client = config.node(id).client();
     Address peer = config.node(id).peer();
     NodeReport report = reports.get(id);
+    boolean drained = atlas.drained().contains(id);
     if (report == null) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
-      return new Status.Node(id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0);
+      return new Status.Node(
+          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
-        id, client, peer, report.pid(), report.data(), life, report.coordinated());
+        id, client, peer, report.pid(), report.data(), life, report.coordinated(), drained);
   }
 
-  private static Status.Shard shard(
-      ShardMap map, ShardMap.Owner owner, Map<Integer, Replica> byNode) {
-    // A deposed leader may not know it yet, but its successor has a higher term.
-    Optional<Integer> leader =
-        byNode.keySet().stream()
-            .filter(node -> byNode.get(node).serving())
-            .max(Comparator.comparing(node -> byNode.get(node).term()));
+  /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
+  boolean hasSettledSince(Atlas before) {
+    Status status = status();
+    return atlas.shards().stream()
+        .filter(shard -> !shard.moving() && !before.shards().contains(shard))
+        .allMatch(
+            shard -> {
+              Health health = status.ownerOf(shard.first()).state();
+              return reports.keySet().containsAll(shard.replicas())
+                  ? health == Health.HEALTHY
+                  : health != Health.UNAVAILABLE;
+            });
+  }
+
+  /** A deposed leader may not know it yet, but its successor has a higher term. */
+  private static Optional<Integer> leaderAmong(Map<Integer, Replica> byNode) {
+    return byNode.keySet().stream()
+        .filter(node -> byNode.get(node).serving())
+        .max(Comparator.comparing(node -> byNode.get(node).term()));
+  }
+
+  private static Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
+    Optional<Integer> leader = leaderAmong(byNode);
     long term = leader.map(node -> byNode.get(node).term()).orElse(-1L);
+    // During a move, the chart cannot say which of the old and new replicas are the members.
     long counting =
-        byNode.values().stream().filter(each -> each.caughtUp() && each.term() == term).count();
-    int members = owner.nodes().size();
-    Health health =
-        counting == members
-            ? Health.HEALTHY
-            : 2 * counting > members ? Health.DEGRADED : Health.UNAVAILABLE;
+        byNode.keySet().stream()
+            .filter(node -> shard.moving() || shard.replicas().contains(node))
+            .filter(node -> byNode.get(node).caughtUp() && byNode.get(node).term() == term)
+            .count();
+    int members = shard.replicas().size();
+    Health health;
+    if (2 * counting <= members) {
+      health = Health.UNAVAILABLE;
+    } else if (shard.moving()) {
+      health = Health.MOVING;
+    } else {
+      health = counting == members ? Health.HEALTHY : Health.DEGRADED;
+    }
     return new Status.Shard(
-        owner.shard(),
-        map.rangesOf(owner.shard()).stream().map(r -> List.of(r.first(), r.last())).toList(),
-        owner.nodes().stream().sorted().toList(),
+        shard.id(),
+        List.of(List.of(shard.first(), shard.last())),
+        shard.replicas().stream().sorted().toList(),
         leader.orElse(null),
-        health);
+        health,
+        shard.pinned());
   }
 }

@@ -40,6 +40,31 @@ final class TuningOptions {
       description = "Added each way between nodes, to measure as if on a slower network.")
   private Integer linkDelayMicros;
 
+  @Option(
+      names = "--repair-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node is silent before its replicas are made elsewhere. Default: 30.")
+  private Integer repairAfterSeconds;
+
+  @Option(
+      names = "--balance",
+      negatable = true,
+      description = "Spreads replicas and leaders evenly. On by default.")
+  private Boolean balance;
+
+  @Option(
+      names = "--balance-after",
+      paramLabel = "SECONDS",
+      description = "How long the balancer keeps still after a move or a split. Default: 30.")
+  private Integer balanceAfterSeconds;
+
+  @Option(
+      names = "--split-at-keys",
+      paramLabel = "N",
+      description = "Splits any shard that has more keys. Default: 0, for never.")
+  private Long splitAtKeys;
+
   Tuning applyTo(Tuning before) {
     return new Tuning(
         requireNonNullElse(allowFlush, before.allowFlush()),
@@ -47,6 +72,10 @@ final class TuningOptions {
         requireNonNullElse(saveEvery, before.saveEvery()),
         requireNonNullElse(threads, before.threads()),
         requireNonNullElse(syncDelayMicros, before.syncDelayMicros()),
-        requireNonNullElse(linkDelayMicros, before.linkDelayMicros()));
+        requireNonNullElse(linkDelayMicros, before.linkDelayMicros()),
+        requireNonNullElse(repairAfterSeconds, before.repairAfterSeconds()),
+        requireNonNullElse(balance, before.balance()),
+        requireNonNullElse(balanceAfterSeconds, before.balanceAfterSeconds()),
+        requireNonNullElse(splitAtKeys, before.splitAtKeys()));
   }
 }

@@ -30,7 +30,7 @@ public final class UpCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "%d shards serve on %d nodes, from %s.%nTry: redis-cli -p %d%n",
-            config.shards(),
+            cluster.survey().atlas().shards().size(),
             config.nodes().size(),
             cluster.folder().path(),
             config.node(0).client().port());

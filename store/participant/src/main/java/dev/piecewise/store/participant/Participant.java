@@ -110,6 +110,11 @@ public final class Participant implements Machine<Object> {
       }
       case Table.Follow(int node) ->
           changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
+      case Table.Closing() -> {
+        changeLeader(Shard.NO_LEADER, context);
+        context.send(context.self(Table.REPLICA), new Table.Closed());
+        context.stop();
+      }
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
       case Table.MembersChanged _ -> throw new UnexpectedInput("members change only on request");

@@ -83,7 +83,7 @@ final class Election {
     if (phase == Phase.STANDING) {
       return;
     }
-    int comparison = poll.last().compareTo(last());
+    int comparison = poll.last().compareTo(log.furthest());
     boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
     if (comparison > 0 || (comparison == 0 && yields)) {
       enter(Phase.WAITING);
@@ -160,7 +160,7 @@ final class Election {
 
   /** The request has just brought this replica into its term, so the vote is still free. */
   void onVoteRequest(Raft.VoteRequest request, Context context) {
-    if (request.last().compareTo(last()) >= 0) {
+    if (request.last().compareTo(log.furthest()) >= 0) {
       backOff(context);
       var vote = new Raft.Vote(request.term(), request.incarnation(), self.witness());
       context.disk().sync(new Reminder.VoteSynced(request.candidate(), vote));

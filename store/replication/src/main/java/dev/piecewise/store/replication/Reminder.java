@@ -9,7 +9,9 @@ sealed interface Reminder {
     HEARTBEAT,
     /** The requests that were waiting have been taken, and can go out as one batch. */
     FLUSH,
-    ENTRIES_SYNCED
+    ENTRIES_SYNCED,
+    /** A retired replica has durably erased its entries. */
+    ERASED
   }
 
   record FollowerSuspected(int node) implements Reminder {}

@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
+import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
@@ -25,6 +26,9 @@ public final class Replica implements Machine<Object> {
   // At most one of these is set.
   private Leader leader;
   private Follower follower;
+
+  /** From {@link Log.Retire} on, it only waits to be erased. */
+  private boolean retiring;
 
   public Replica(ReplicationSettings settings) {
     this.settings = settings;
@@ -84,6 +88,10 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    if (retiring || message instanceof Log.Retire) {
+      retire(message, context);
+      return;
+    }
     switch (message) {
       case Log.Request request -> serve(request, context);
       case Raft.Message fromPeer -> hear(fromPeer, context);
@@ -94,7 +102,12 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void remind(Object reminder, Context context) {
+    if (retiring) {
+      retire(reminder, context);
+      return;
+    }
     switch ((Reminder) reminder) {
+      case Plain.ERASED -> throw new BrokenPromise("only a retired replica is erased");
       case Plain.TIMEOUT, Plain.LEADER_SUSPECTED -> seekLeader(context);
       case Plain.HEARTBEAT -> beat(context);
       case Plain.FLUSH -> {
@@ -129,6 +142,25 @@ public final class Replica implements Machine<Object> {
       case Log.ChangeMembers(long reign, var members) when client.isIn(reign) ->
           leader.changeMembers(members, context);
       case Log.Propose _, Log.Confirm _, Log.ChangeMembers _ -> {}
+      case Log.Found(List<Integer> members) -> {
+        if (log.found(members, context.disk()) && follower == null) {
+          election.start(context);
+        }
+      }
+      case Log.Retire _, Log.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
+    }
+  }
+
+  private void retire(Object input, Context context) {
+    if (!retiring) {
+      retiring = true;
+      context.send(context.self(Log.CLIENT), new Log.Closing());
+    } else if (input instanceof Log.Closed) {
+      log.erase(context.disk());
+      context.disk().sync(Plain.ERASED);
+    } else if (input.equals(Plain.ERASED)) {
+      context.send(context.self(Log.OWNER), new Log.Erased());
+      context.stop();
     }
   }
 

@@ -20,6 +20,7 @@ final class StoredLog {
   private static final Bytes MARKS = Bytes.of("m");
   private static final Bytes BASE = Bytes.of("base");
   private static final Bytes LAST = Bytes.of("last");
+  private static final Bytes FLOOR = Bytes.of("floor");
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
   private final TreeMap<Long, Mark> marks = new TreeMap<>();
@@ -31,6 +32,9 @@ final class StoredLog {
    * a sync of the old entries would be taken for a sync of the new.
    */
   private final List<Long> syncing = new ArrayList<>();
+
+  /** Where this log ended when it was last erased, or null if it never was. */
+  private final Point floor;
 
   private long last;
   private long durable;
@@ -44,6 +48,7 @@ final class StoredLog {
       marks.put(mark.index(), mark);
     }
     last = disk.get(LAST) instanceof Long stored ? stored : 0;
+    floor = (Point) disk.get(FLOOR);
     durable = last;
     commit = base.index();
   }
@@ -60,6 +65,35 @@ final class StoredLog {
 
   private static Mark origin(Membership members) {
     return new Mark(0, 0, 0, members);
+  }
+
+  /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
+  boolean found(List<Integer> members, Disk disk) {
+    if (last > 0 || floor != null || !members().equals(Membership.UNKNOWN)) {
+      return false;
+    }
+    marks.put(0L, origin(Membership.of(members)));
+    disk.put(BASE, base());
+    return true;
+  }
+
+  /**
+   * Leaves only a note of where the log ended. A member that missed its own removal still counts on
+   * the votes of this node, which may be given a replica again.
+   */
+  void erase(Disk disk) {
+    disk.write(
+        List.of(
+            new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
+            new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
+            new Disk.Delete(BASE),
+            new Disk.Delete(LAST),
+            new Disk.Put(FLOOR, furthest())));
+  }
+
+  /** The last entry that it holds, or held before it was erased. A candidate must match this. */
+  Point furthest() {
+    return floor != null && floor.compareTo(pointAt(last)) > 0 ? floor : pointAt(last);
   }
 
   Mark base() {

@@ -2,6 +2,7 @@ package dev.piecewise.store.table;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class Reign {
       }
       case Table.Query query when proven -> answer(query, table, context);
       case Table.Query query -> waiting.add(query);
+      case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
       case Table.Confirm confirm -> ask(new Log.Confirm(number, PROOF + confirm.number()), context);
       case Table.ChangeMembers change -> {
         wantedMembers = change.members();

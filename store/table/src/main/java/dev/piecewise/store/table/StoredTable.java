@@ -86,6 +86,11 @@ public final class StoredTable {
     disk.write(changes);
   }
 
+  void erase(Disk disk) {
+    disk.write(List.of(new Disk.DeleteRange(Bytes.EMPTY, Table.END.concat(Table.END))));
+    position = 0;
+  }
+
   /** Every range has been replaced with one from {@code copied} or later. */
   void skipTo(long copied, Disk disk) {
     Require.that(copied >= position, "the position never goes back");

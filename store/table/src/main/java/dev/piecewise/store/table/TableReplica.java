@@ -1,5 +1,6 @@
 package dev.piecewise.store.table;
 
+import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -27,6 +28,9 @@ public final class TableReplica implements Machine<Object> {
   /** Reminds that the table is durable after a copy, so the log may rely on its position. */
   record ReadyToOpen() {}
 
+  /** Reminds that a retired replica's rows are durably gone. */
+  record Erased() {}
+
   private final TableSettings settings;
   private final StoredTable table = new StoredTable();
   private final Saver saver;
@@ -36,6 +40,9 @@ public final class TableReplica implements Machine<Object> {
 
   /** Null unless chunks are awaited. The log is silent meanwhile. */
   private Copy copy;
+
+  /** From {@link Log.Closing} on, it only waits to be erased. */
+  private boolean closing;
 
   public TableReplica(TableSettings settings) {
     this.settings = settings;
@@ -54,6 +61,10 @@ public final class TableReplica implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    if (closing || message instanceof Log.Closing) {
+      close(message, context);
+      return;
+    }
     switch (message) {
       case Table.Request request -> {
         if (reign != null) {
@@ -74,6 +85,10 @@ public final class TableReplica implements Machine<Object> {
 
   @Override
   public void remind(Object reminder, Context context) {
+    if (closing) {
+      close(reminder, context);
+      return;
+    }
     switch (reminder) {
       case Saver.Reminder saving -> saver.remind(saving, table.position(), context);
       case Copy.Overdue() when copy.isHopeless() -> {
@@ -98,6 +113,7 @@ public final class TableReplica implements Machine<Object> {
       }
       case Log.Confirmed confirmed -> reign.confirmed(confirmed, table, context);
       case Log.MembersChanged changed -> reign.membersChanged(changed.members(), context);
+      case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.Fetch(int source, long atLeast) -> {
         Require.ofSender(reign == null, "a leader has nothing to fetch");
         copy = new Copy(settings, source, Math.max(atLeast, table.position()));
@@ -128,6 +144,19 @@ public final class TableReplica implements Machine<Object> {
   private void endCopy(Context context) {
     copy = null;
     context.disk().sync(new ReadyToOpen());
+  }
+
+  private void close(Object input, Context context) {
+    if (!closing) {
+      closing = true;
+      context.send(context.self(Table.CLIENT), new Table.Closing());
+    } else if (input instanceof Table.Closed) {
+      table.erase(context.disk());
+      context.disk().sync(new Erased());
+    } else if (input instanceof Erased) {
+      context.send(context.self(Log.REPLICA), new Log.Closed());
+      context.stop();
+    }
   }
 
   private void open(Context context) {

@@ -22,6 +22,9 @@ public final class Log {
   public static final Interface<Request> REPLICA = Interface.of("log", Request.class);
   public static final Interface<Notice> CLIENT = Interface.of("log client", Notice.class);
 
+  /** Whoever created a replica, under the same node and name. It may found and retire it. */
+  public static final Interface<Erased> OWNER = Interface.of("log owner", Erased.class);
+
   /** In {@link Follow}: no leader is known. */
   public static final int NOBODY = -1;
 
@@ -77,6 +80,29 @@ public final class Log {
     }
   }
 
+  /**
+   * From the owner: the log is new, and these are its founders. All of them must be told the same.
+   * A replica that holds anything, or has ever been retired, ignores it.
+   */
+  public record Found(List<Integer> members) implements Request {
+    public Found {
+      members = List.copyOf(members);
+    }
+  }
+
+  /**
+   * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
+   * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
+   * left on a local link when the name is used again.
+   */
+  public record Retire() implements Request {}
+
+  /** The client's last message: it has durably erased what it held, and stops. */
+  public record Closed() implements Request {}
+
+  /** To the owner: the replica has been retired. */
+  public record Erased() {}
+
   /** From a replica to its client. */
   public sealed interface Notice {}
 
@@ -108,6 +134,9 @@ public final class Log {
    * must be able to give up: it opens where it was, and is told again whom to ask.
    */
   public record Fetch(int from, long atLeast) implements Notice {}
+
+  /** The replica's last notice, which may come at any time. Answered by {@link Closed}. */
+  public record Closing() implements Notice {}
 
   /** Answers this reign's latest {@link ChangeMembers}. The log no longer needs any other node. */
   public record MembersChanged(long reign, List<Integer> members) implements Notice {

@@ -86,6 +86,14 @@ public final class Table {
     }
   }
 
+  /** The client's last message, in answer to {@link Closing}. It stops. */
+  public record Closed() implements Request {
+    @Override
+    public long reign() {
+      return 0;
+    }
+  }
+
   /** From a replica to its client. */
   public sealed interface Reply {}
 
@@ -122,6 +130,9 @@ public final class Table {
    * Written}.
    */
   public record Confirmed(long reign, long number) implements Reply {}
+
+  /** The replica's last message: its owner is retiring it. Answered by {@link Closed}. */
+  public record Closing() implements Reply {}
 
   /** Answers the reign's latest {@link ChangeMembers}. The table needs no other node any more. */
   public record MembersChanged(long reign, List<Integer> members) implements Reply {

@@ -3,16 +3,22 @@ package dev.piecewise.store.server.node;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.placement.Directory;
+import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,8 +28,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Answers {@code PIECEWISE CONFIG} and {@code PIECEWISE NODE}, in JSON. Both only look. The work is
- * done on a thread of its own, since reading {@code /proc} would block an event loop.
+ * Answers {@code PIECEWISE CONFIG}, {@code NODE}, {@code CHART} and {@code CHANGE}, in JSON. The
+ * first three only look. Their work is done on a thread of its own, since reading {@code /proc}
+ * would block an event loop.
  */
 final class Admin {
   private static final int MOST_WAITING = 64;
@@ -39,22 +46,45 @@ final class Admin {
   private final ClusterConfig config;
   private final Path folder;
   private final Node node;
-  private final List<ShardMap.Owner> shards;
+  private final Petitions petitions;
 
-  Admin(ClusterConfig config, Path folder, Node node, List<ShardMap.Owner> shards) {
+  Admin(ClusterConfig config, Path folder, Node node) {
     this.config = config;
     this.folder = folder;
     this.node = node;
-    this.shards = shards;
+    petitions = new Petitions(node);
   }
 
   CompletableFuture<Bytes> answer(List<Bytes> arguments) {
-    String question = arguments.size() == 1 ? arguments.getFirst().utf8() : "";
-    return switch (question.toUpperCase(Locale.ROOT)) {
-      case "CONFIG" -> inJson(() -> config);
-      case "NODE" -> inJson(this::report);
-      default -> refusal("PIECEWISE takes one argument: CONFIG or NODE");
+    List<String> words = arguments.stream().map(Bytes::utf8).toList();
+    String question = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
+    boolean alone = words.size() == 1;
+    return switch (question) {
+      case String it when alone && it.equals("CONFIG") -> inJson(() -> atlas().config());
+      case String it when alone && it.equals("NODE") -> inJson(this::report);
+      case String it when alone && it.equals("CHART") -> inJson(this::atlas);
+      case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
+      default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
     };
+  }
+
+  private CompletableFuture<Bytes> change(List<String> words) {
+    try {
+      return petitions.ask(words).thenApply(ruling -> Bytes.of(Json.write(ruling)));
+    } catch (NumberFormatException _) {
+      return refusal("value is not an integer or out of range");
+    } catch (IllegalArgumentException mistake) {
+      return refusal(mistake.getMessage());
+    }
+  }
+
+  Host.Status host() {
+    return node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
+  }
+
+  private Atlas atlas() {
+    Chart chart = host().chart();
+    return chart.equals(Chart.NONE) ? Atlas.founding(config) : Atlas.of(chart, config);
   }
 
   private CompletableFuture<Bytes> inJson(Supplier<Object> value) {
@@ -70,7 +100,20 @@ final class Admin {
   }
 
   NodeReport report() {
-    List<Supplier<NodeReport.Replica>> looks = shards.stream().map(this::lookAt).toList();
+    Host.Status host = host();
+    List<CompletableFuture<Optional<NodeReport.Replica>>> looks =
+        host.groups().stream().map(this::lookAt).toList();
+    var replicas = new TreeMap<Integer, NodeReport.Replica>();
+    looks.forEach(look -> look.join().ifPresent(replica -> replicas.put(replica.shard(), replica)));
+    // A replica that is only arriving is no part of what the node must recover.
+    boolean complete =
+        host.informed()
+            && host.chart().groups().stream()
+                .filter(group -> group.id() == Group.DIRECTORY || group.share().isPresent())
+                .filter(group -> group.members().contains(node.id()))
+                .map(group -> replicas.get(group.id()))
+                .allMatch(replica -> replica != null && replica.caughtUp());
+    NodeReport.Replica directory = replicas.remove(Group.DIRECTORY);
     Map<String, Long> marks = node.marks();
     return new NodeReport(
         config.identity(),
@@ -80,24 +123,38 @@ final class Admin {
         marks.getOrDefault("coordinated", 0L),
         marks.getOrDefault("elected", 0L),
         node.isVerified(),
+        complete,
+        host.chart().epoch(),
         Usage.now(),
-        looks.stream().map(Supplier::get).toList(),
+        List.copyOf(replicas.values()),
+        directory,
         marks);
   }
 
-  /** Asks a replica's three machines now, and waits for them later. */
-  private Supplier<NodeReport.Replica> lookAt(ShardMap.Owner shard) {
-    var address = Log.REPLICA.at(node.id(), shard.name());
+  /** Asks a replica's three machines. Empty if it is just being created or retired. */
+  private CompletableFuture<Optional<NodeReport.Replica>> lookAt(int group) {
+    var address = Log.REPLICA.at(node.id(), Group.nameOf(group));
     var log = node.inspect(address, Replica.class, Replica::status);
     var table = node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status);
-    var votes = node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status);
-    return () ->
-        new NodeReport.Replica(
-            shard.shard(),
-            log.join().term(),
-            log.join().leading() && votes.join().serving(),
-            log.join().trusted() && !log.join().fetching(),
-            table.join().applied(),
-            votes.join().undecided());
+    CompletableFuture<Duty> duty =
+        group == Group.DIRECTORY
+            ? node.inspect(
+                address.as(Post.DIRECTORY), Directory.class, it -> new Duty(it.isServing(), 0))
+            : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
+                .thenApply(votes -> new Duty(votes.serving(), votes.undecided()));
+    return CompletableFuture.allOf(log, table, duty)
+        .thenApply(
+            _ ->
+                Optional.of(
+                    new NodeReport.Replica(
+                        group,
+                        log.join().term(),
+                        log.join().leading() && duty.join().serving(),
+                        log.join().trusted() && !log.join().fetching(),
+                        table.join().applied(),
+                        duty.join().undecided())))
+        .exceptionally(_ -> Optional.empty());
   }
+
+  private record Duty(boolean serving, int undecided) {}
 }

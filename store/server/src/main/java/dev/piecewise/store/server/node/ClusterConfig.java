@@ -1,32 +1,58 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member.Addresses;
+import dev.piecewise.store.contracts.placement.Member.Role;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * What every node of a cluster is told. The name, the number of shards and which nodes hold them
- * are fixed at the founding. Addresses and tuning may change between starts.
+ * What every node of a cluster is told. The name, the first number of shards and which nodes first
+ * held them are fixed at the founding, whatever placement has done since. Addresses and tuning may
+ * change between starts, and a node learns of those that have joined even if they are not listed.
  *
  * @param nodes a node's id is its place in this list
  */
 public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning tuning) {
-  /** One node. With {@code coordinatorOnly} it serves clients but holds no shards. */
-  public record Member(Address client, Address peer, boolean coordinatorOnly) {
+  /**
+   * One node.
+   *
+   * @param coordinatorOnly it serves clients but holds no shards
+   * @param joined it came after the founding
+   */
+  public record Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
     public Member {
       require(client != null && peer != null, "each node needs a client and a peer address");
+    }
+
+    public Member(Address client, Address peer, boolean coordinatorOnly) {
+      this(client, peer, coordinatorOnly, false);
+    }
+
+    public Member asJoined() {
+      return new Member(client, peer, coordinatorOnly, true);
+    }
+
+    Addresses addresses() {
+      return new Addresses(client.toString(), peer.toString());
     }
   }
 
   public ClusterConfig {
     require(name != null && !name.isBlank(), "a cluster needs a name");
     require(shards >= 1 && shards <= Slots.COUNT, "a cluster has 1 to " + Slots.COUNT + " shards");
-    require(nodes != null && !holders(nodes).isEmpty(), "a cluster needs a node that holds shards");
+    require(
+        nodes != null && !founders(nodes).isEmpty(), "a cluster needs a node that holds shards");
     require(
         nodes.stream().map(Member::peer).distinct().count() == nodes.size(),
         "each node needs a peer address of its own");
+    require(
+        nodes.stream().dropWhile(node -> !node.joined()).allMatch(Member::joined),
+        "the nodes that have joined come after the founders");
     nodes = List.copyOf(nodes);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULT);
   }
@@ -50,8 +76,62 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
         .toList();
   }
 
+  /** The nodes that held the shards at first. */
+  public List<Integer> founders() {
+    return founders(nodes);
+  }
+
+  private static List<Integer> founders(List<Member> nodes) {
+    return holders(nodes).stream().filter(id -> !nodes.get(id).joined()).toList();
+  }
+
+  /** Where the shards were at the founding. */
   public ShardMap shardMap() {
-    return Layout.spread(shards, holders());
+    return Layout.spread(shards, founders());
+  }
+
+  public Chart foundingChart() {
+    return chartOf((int) nodes.stream().filter(node -> !node.joined()).count());
+  }
+
+  /** The founding chart, with this many of the nodes. */
+  Chart chartOf(int count) {
+    return Chart.founding(
+        IntStream.range(0, count).mapToObj(this::charted).toList(),
+        founders().stream().limit(Layout.REPLICAS).toList(),
+        shardMap());
+  }
+
+  private dev.piecewise.store.contracts.placement.Member charted(int id) {
+    Role role = node(id).coordinatorOnly() ? Role.COORDINATOR_ONLY : Role.HOLDER;
+    return new dev.piecewise.store.contracts.placement.Member(
+        id, ShardMap.FOUNDING, node(id).addresses(), role);
+  }
+
+  /**
+   * With the nodes that have joined, and the addresses that nodes have given since the founding.
+   */
+  ClusterConfig updatedBy(Chart chart) {
+    var updated = new ArrayList<>(nodes);
+    for (var charted : chart.since(ShardMap.FOUNDING).members()) {
+      boolean listed = charted.id() < nodes.size();
+      var member =
+          new Member(
+              Address.parse(charted.addresses().client()),
+              Address.parse(charted.addresses().peer()),
+              charted.role() == Role.COORDINATOR_ONLY,
+              !listed || node(charted.id()).joined());
+      if (listed) {
+        updated.set(charted.id(), member);
+      } else {
+        updated.add(member);
+      }
+    }
+    return withNodes(updated);
+  }
+
+  public ClusterConfig withNodes(List<Member> others) {
+    return new ClusterConfig(name, shards, others, tuning);
   }
 
   /**
@@ -59,7 +139,7 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
    * so a mistyped number of shards cannot send keys to the wrong ones.
    */
   public String identity() {
-    return "%s/%d-shards/%08x".formatted(name, shards, holders().hashCode());
+    return "%s/%d-shards/%08x".formatted(name, shards, founders().hashCode());
   }
 
   static void require(boolean holds, String complaint) {

@@ -11,6 +11,9 @@ import java.util.Map;
  * @param coordinated the transactions that its coordinators have answered
  * @param elections the elections that its replicas have won
  * @param verified whether every checksum in its folder has been seen to hold since its start
+ * @param complete whether it knows which groups it is a member of, and counts in all of them
+ * @param epoch that of its chart, or -1 if it has none
+ * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
  */
 public record NodeReport(
@@ -21,12 +24,15 @@ public record NodeReport(
     long coordinated,
     long elections,
     boolean verified,
+    boolean complete,
+    long epoch,
     Usage usage,
     List<Replica> replicas,
+    Replica directory,
     Map<String, Long> marks) {
   /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */
   public boolean hasRecovered() {
-    return verified && replicas.stream().allMatch(Replica::caughtUp);
+    return verified && complete;
   }
 
   /**

@@ -5,7 +5,13 @@ import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.Tenant;
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.door.DoorSettings;
 import dev.piecewise.store.server.door.FrontDoor;
@@ -37,7 +43,12 @@ public final class StoreNode implements AutoCloseable {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
-    this.node = Node.open(settings(id).onFailure(onFailure), Wiring.codec(), wiring.bindings());
+    this.node =
+        Node.open(settings(id).onFailure(onFailure), Wiring.codec(), wiring.bindings(this::meet));
+  }
+
+  private void meet(int peer, InetSocketAddress address) {
+    node.meet(peer, address);
   }
 
   /**
@@ -45,11 +56,19 @@ public final class StoreNode implements AutoCloseable {
    * whenever it had none, erased folders could outvote the last good one with an empty store.
    */
   public static void found(ClusterConfig config, int id, Path folder) {
+    if (config.node(id).joined()) {
+      throw new StartRefused("Node " + id + " joined later, and founds nothing.");
+    }
     requireEmpty(folder);
     try (var founder = new StoreNode(config, id, folder, _ -> Runtime.getRuntime().halt(1))) {
-      for (ShardMap.Owner shard : founder.wiring.shards()) {
-        founder.node.prepare(
-            Log.REPLICA.at(id, shard.name()), Replication.foundingRows(shard.nodes()));
+      Chart chart = config.foundingChart();
+      founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
+      for (Group group : chart.groups()) {
+        if (group.members().contains(id)) {
+          founder.node.prepare(
+              Log.REPLICA.at(id, Group.nameOf(group.id())),
+              Replication.foundingRows(group.members()));
+        }
       }
     }
   }
@@ -73,7 +92,7 @@ public final class StoreNode implements AutoCloseable {
   private void serve() {
     node.start(wiring.machines());
     Address address = config.node(node.id()).client();
-    admin = new Admin(config, folder, node, wiring.shards());
+    admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
             address.resolve(),
@@ -86,6 +105,20 @@ public final class StoreNode implements AutoCloseable {
       throw new StartRefused(
           "Cannot listen for clients on " + address + ": " + failure.getMessage() + ".", failure);
     }
+  }
+
+  /**
+   * Has the replicas on this node's disk count at once, without proof that the disk is not old. It
+   * is the only way on when one of a shard's nodes is gone for good and another has restarted.
+   */
+  public StoreNode acceptRisk() {
+    for (int group : admin.host().groups()) {
+      String name = Group.nameOf(group);
+      // A tenant that can be looked at has started, and so has created its log.
+      node.inspect(Tenancy.TENANT.at(node.id(), name), Tenant.class, _ -> name).join();
+      node.send(Raft.PEER.at(node.id(), name), new Raft.AcceptRisk());
+    }
+    return this;
   }
 
   /** False too if it cannot say, having failed. */

@@ -1,7 +1,9 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.placement.PlacementSettings;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The settings that may change from one start to the next. A null takes the default.
@@ -12,6 +14,10 @@ import java.util.Objects;
  * @param threads each node's event loops; 0 for as many as suit its processors
  * @param syncDelayMicros added to each sync, to measure as if on a slower disk
  * @param linkDelayMicros added to each message between nodes, likewise
+ * @param repairAfterSeconds how long a node is silent before its replicas are made elsewhere
+ * @param balance whether replicas and leaders are spread evenly without being asked
+ * @param balanceAfterSeconds how long the balancer keeps still after a move or a split
+ * @param splitAtKeys a shard with more keys is split; 0 for never
  */
 public record Tuning(
     Boolean allowFlush,
@@ -19,8 +25,13 @@ public record Tuning(
     Integer saveEvery,
     Integer threads,
     Integer syncDelayMicros,
-    Integer linkDelayMicros) {
-  public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null);
+    Integer linkDelayMicros,
+    Integer repairAfterSeconds,
+    Boolean balance,
+    Integer balanceAfterSeconds,
+    Long splitAtKeys) {
+  public static final Tuning DEFAULT =
+      new Tuning(null, null, null, null, null, null, null, null, null, null);
 
   public Tuning {
     allowFlush = Objects.requireNonNullElse(allowFlush, false);
@@ -29,11 +40,25 @@ public record Tuning(
     threads = Objects.requireNonNullElse(threads, 0);
     syncDelayMicros = Objects.requireNonNullElse(syncDelayMicros, 0);
     linkDelayMicros = Objects.requireNonNullElse(linkDelayMicros, 0);
+    repairAfterSeconds = Objects.requireNonNullElse(repairAfterSeconds, 30);
+    balance = Objects.requireNonNullElse(balance, true);
+    balanceAfterSeconds = Objects.requireNonNullElse(balanceAfterSeconds, 30);
+    splitAtKeys = Objects.requireNonNullElse(splitAtKeys, 0L);
+    ClusterConfig.require(
+        repairAfterSeconds >= 2 && repairAfterSeconds <= 1_000_000_000,
+        "the wait before a repair is from 2 to a billion seconds");
+    ClusterConfig.require(balanceAfterSeconds >= 0, "the balancer's wait cannot be negative");
+    ClusterConfig.require(splitAtKeys >= 0, "the keys to split at cannot be negative");
     ClusterConfig.require(retentionSeconds > 0, "the retention time must be above zero");
     ClusterConfig.require(saveEvery > 0, "the commands between saves must be above zero");
     ClusterConfig.require(threads >= 0, "the number of threads cannot be negative");
     ClusterConfig.require(
         syncDelayMicros >= 0 && linkDelayMicros >= 0, "a delay cannot be negative");
+  }
+
+  PlacementSettings placement() {
+    return PlacementSettings.production(
+        repairAfterSeconds, balance ? Optional.of(balanceAfterSeconds) : Optional.empty());
   }
 
   Duration retention() {

@@ -6,22 +6,29 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Binding;
 import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.Settings;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.placement.Directory;
+import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.Splitter;
+import dev.piecewise.store.placement.Tenant;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.table.TableReplica;
 import dev.piecewise.store.table.TableSettings;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +38,9 @@ import java.util.stream.Stream;
  * components' classes meet.
  */
 final class Wiring {
+  private static final String SPLITTER = "splitter";
+  private static final Duration WEIGHING_PERIOD = Duration.ofSeconds(2);
+
   private final ClusterConfig config;
   private final ShardMap map;
   private final int node;
@@ -47,15 +57,25 @@ final class Wiring {
                 Replication.INTERFACES,
                 TableReplica.INTERFACES,
                 Participant.INTERFACES,
-                Coordinator.INTERFACES)
+                Coordinator.INTERFACES,
+                Host.INTERFACES,
+                Tenant.INTERFACES,
+                Directory.INTERFACES,
+                Splitter.INTERFACES)
             .flatMap(List::stream)
             .toList(),
-        Stream.of(Replication.STORED_TYPES, TableReplica.VALUE_TYPES, Participant.STORED)
+        Stream.of(
+                Replication.STORED_TYPES,
+                TableReplica.VALUE_TYPES,
+                Participant.STORED,
+                Directory.STORED)
             .flatMap(List::stream)
             .toList());
   }
 
-  List<Binding> bindings() {
+  /** {@code network} is told where a node listens. */
+  List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network) {
+    PlacementSettings placement = config.tuning().placement();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
     var participant =
         dev.piecewise.store.participant.Settings.production(config.tuning().retention());
@@ -70,20 +90,37 @@ final class Wiring {
                 Participant.INTERFACES,
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .placedWith("shard"),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())));
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
+        bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
+        bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
+        bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))
+            .placedWith("shard"),
+        bind(
+            Splitter.INTERFACES,
+            self ->
+                self.name().equals(SPLITTER)
+                    ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
+                    : new AddressBook(config.nodes().size(), network)));
+  }
+
+  private Host.Setting hostSetting() {
+    return new Host.Setting(
+        config.chartOf(config.nodes().size()),
+        config.node(node).addresses(),
+        coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
+        watchers());
+  }
+
+  private List<Ref<Chart>> watchers() {
+    return Stream.of("addresses", SPLITTER)
+        .filter(name -> !name.equals(SPLITTER) || config.tuning().splitAtKeys() > 0)
+        .map(name -> Placement.WATCHER.at(node, name))
+        .toList();
   }
 
   private static Binding bind(List<Interface<?>> faces, Function<Ref<?>, Machine<?>> factory) {
     return Binding.of(
         factory, faces.getFirst(), faces.stream().skip(1).toArray(Interface<?>[]::new));
-  }
-
-  /** The shards with a replica here. Those that it should lead come first, to be dealt evenly. */
-  List<ShardMap.Owner> shards() {
-    return map.owners().stream()
-        .filter(owner -> owner.nodes().contains(node))
-        .sorted(Comparator.comparing(owner -> owner.nodes().indexOf(node)))
-        .toList();
   }
 
   /** One for each event loop, so that a client's requests reach theirs without changing threads. */
@@ -93,13 +130,11 @@ final class Wiring {
         .toList();
   }
 
+  /** Those that start with the node. The host creates the rest. */
   List<Ref<?>> machines() {
     var machines = new ArrayList<Ref<?>>(coordinators());
-    for (ShardMap.Owner shard : shards()) {
-      machines.add(Log.REPLICA.at(node, shard.name()));
-      machines.add(Table.REPLICA.at(node, shard.name()));
-      machines.add(Shard.REPLICA.at(node, shard.name()));
-    }
+    machines.addAll(watchers());
+    machines.add(Post.HOST.at(node));
     return machines;
   }
 

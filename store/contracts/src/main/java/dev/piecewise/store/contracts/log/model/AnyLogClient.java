@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.TreeMap;
@@ -129,6 +130,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
         client.wanted = null;
       }
       case Log.Confirmed(_, long id) -> client.confirmed = id;
+      case Log.Closing _ -> throw new UnexpectedInput("a log closes only when it is retired");
       case Log.Fetch fetch -> client.fetch = fetch;
       case Log.MembersChanged(_, var members) -> {
         if (members.equals(client.wanted)) {

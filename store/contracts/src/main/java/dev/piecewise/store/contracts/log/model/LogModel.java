@@ -115,7 +115,16 @@ public final class LogModel implements SharedModel<Log.Request> {
   @Override
   public void receive(Log.Request request, Context context) {
     ModelReplica replica = replicas.get(context.self().node());
+    if (replica.closing && !(request instanceof Log.Closed)) {
+      return;
+    }
     switch (request) {
+      case Log.Found _ -> {}
+      case Log.Retire() -> replica.retiring = true;
+      case Log.Closed() -> {
+        Require.ofSender(replica.closing, "Closed answers Closing");
+        replica.erasing = true;
+      }
       case Log.Open(long applied) -> {
         Require.ofSender(!replica.open, "Open answers a start or a Fetch, once");
         Require.ofSender(applied <= length, "a client holds only committed commands");
@@ -164,6 +173,9 @@ public final class LogModel implements SharedModel<Log.Request> {
     if (supported) {
       actions.mishap("depose the leader", context -> supported = false);
     }
+    for (int node : actions.among(Integer.class, replicas.keySet())) {
+      offerRetirement(replicas.get(node), actions);
+    }
     for (int node : actions.among(Integer.class, involved)) {
       ModelReplica replica = replicas.get(node);
       if (replica.open) {
@@ -176,6 +188,28 @@ public final class LogModel implements SharedModel<Log.Request> {
           offerFetch(replica, actions);
         }
       }
+    }
+  }
+
+  private void offerRetirement(ModelReplica replica, Actions actions) {
+    int node = replica.node;
+    if (replica.erasing) {
+      actions.will(
+          "erase at " + node,
+          context -> {
+            replicas.put(node, new ModelReplica(node));
+            context.at(Log.REPLICA.at(node, name)).send(Log.OWNER.at(node, name), new Log.Erased());
+          });
+    } else if (replica.retiring && !replica.closing) {
+      actions.will(
+          "close at " + node,
+          context -> {
+            replica.closing = true;
+            replica.open = false;
+            replica.follow(NOBODY);
+            leave(node);
+            tell(replica, new Log.Closing(), context);
+          });
     }
   }
 

@@ -29,6 +29,7 @@ public final class LogPromises implements Monitor {
   @Override
   public void observe(Event event) {
     switch (event) {
+      case Event.Delivered(var to, Log.Closed _) -> streams.remove(to.node());
       case Event.Delivered(var to, Log.Request request) -> onRequest(at(to.node()), request);
       case Event.Sent(var to, Log.Notice notice, _) -> onNotice(at(to.node()), notice);
       case Event.Crashed(int node, _) -> streams.remove(node);
@@ -58,7 +59,7 @@ public final class LogPromises implements Monitor {
       }
       case Log.Confirmed(_, long id) ->
           Require.that(id < stream.firstStale, "a confirmed reign has missed no command");
-      case Log.Fetch _, Log.MembersChanged _ -> {}
+      case Log.Fetch _, Log.MembersChanged _, Log.Closing _ -> {}
     }
   }
 

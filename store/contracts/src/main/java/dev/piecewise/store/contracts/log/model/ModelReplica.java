@@ -9,6 +9,11 @@ final class ModelReplica {
   final int node;
   boolean gone;
 
+  // The stages of retirement: the owner has asked, the client has been told, and it has closed.
+  boolean retiring;
+  boolean closing;
+  boolean erasing;
+
   /** Whether the client has opened the stream since it started or was told to fetch. */
   boolean open;
 

@@ -79,7 +79,7 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
     int node = context.self().node();
     switch (reply) {
       case Table.Lead lead -> tenures.put(node, new Tenure(lead.reign()));
-      case Table.Follow _ -> tenures.remove(node);
+      case Table.Follow _, Table.Closing _ -> tenures.remove(node);
       case Table.Written written -> tenures.get(node).written = written.number();
       case Table.Confirmed confirmed -> tenures.get(node).confirmed = confirmed.number();
       case Table.Rows _ -> tenures.get(node).openQueries--;

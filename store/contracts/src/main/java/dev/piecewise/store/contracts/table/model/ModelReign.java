@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.table.model;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,7 @@ final class ModelReign {
       case Table.Confirm confirm -> keepIf(isNewest(), confirms, confirm);
       case Table.Query query -> keepIf(standing != Standing.FALSE_START, queries, query);
       case Table.ChangeMembers latest -> change = latest;
+      case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
     }
   }
 

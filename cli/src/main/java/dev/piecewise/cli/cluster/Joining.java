@@ -1,0 +1,71 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/** The flags with which a node on a real machine enters a running cluster. */
+final class Joining {
+  static final Duration LIMIT = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      required = true,
+      description = "The client address of any node of a running cluster.")
+  private String contact;
+
+  @Option(
+      names = "--as",
+      paramLabel = "CLIENT,PEER",
+      required = true,
+      description = "This node's two addresses. One that the cluster knows gets its old id.")
+  private String addresses;
+
+  @Option(names = "--no-shards", description = "It only coordinates.")
+  private boolean coordinatorOnly;
+
+  /**
+   * The cluster, with this node in it. The description is kept in the data folder, so that a
+   * restart needs neither the directory nor the contact.
+   */
+  ClusterConfig enter(Path data) throws IOException, InterruptedException {
+    Path file = data.resolve("cluster.json");
+    if (Files.exists(file)) {
+      return Folders.readConfig(file);
+    }
+    ClusterConfig.Member self = self();
+    ClusterConfig config = Survey.configAt(Exit.onBadInput(() -> Address.parse(contact)));
+    if (idIn(config).isEmpty()) {
+      Ports.requireFree(List.of(self));
+      Petition.requireDone(Petition.toJoin(self).put(Survey.of(config), LIMIT));
+      config = Survey.of(config).config();
+    }
+    if (idIn(config).isEmpty()) {
+      throw new Exit(Exit.FAILED, "this node has joined, but no node says so yet: start it again.");
+    }
+    Files.createDirectories(data);
+    Folders.writeConfig(file, config);
+    return config;
+  }
+
+  Optional<Integer> idIn(ClusterConfig config) {
+    Address peer = self().peer();
+    return IntStream.range(0, config.nodes().size())
+        .filter(id -> config.node(id).peer().equals(peer))
+        .boxed()
+        .findFirst();
+  }
+
+  private ClusterConfig.Member self() {
+    return Exit.onBadInput(() -> NodeCommand.member(addresses, coordinatorOnly)).asJoined();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.piecewise.store.contracts.placement;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What an operator may ask of placement. */
+public sealed interface Change {
+  /** A change to one shard. Each shard undergoes one at a time. */
+  sealed interface OfShard extends Change {
+    int shard();
+  }
+
+  /**
+   * Gives a shard's slots from {@code at} upwards to a new shard: by default, the upper half. If
+   * the shard was split at that slot before, this only names the shard that came of it.
+   */
+  record Split(int shard, Optional<Integer> at) implements OfShard {}
+
+  /**
+   * Puts the replicas of a shard, or of {@link Group#DIRECTORY}, on these nodes, and pins them:
+   * only a repair or a drain moves them unasked. If they do move, the first node is to lead.
+   */
+  record Move(int shard, List<Integer> to) implements OfShard {
+    public Move {
+      to = List.copyOf(to);
+    }
+  }
+
+  /** Lets the balancer move a pinned shard again. */
+  record Unpin(int shard) implements OfShard {}
+
+  /** Moves every replica off a node, and keeps them off. The node still serves clients. */
+  record Drain(int node) implements Change {}
+
+  /** Lets a drained node hold replicas again. A drain that is under way is rolled back. */
+  record Undrain(int node) implements Change {}
+
+  /** Gives a new node its id. A node that is known by its peer address keeps the one it has. */
+  record Join(Member.Addresses addresses, boolean holdsShards) implements Change {}
+}

@@ -1,0 +1,124 @@
+package dev.piecewise.store.contracts.placement;
+
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * The cluster's nodes and groups, as the directory has logged them. Each change makes a chart with
+ * the next epoch, and stamps that on the entries which it touches. No entry is ever removed, so
+ * those above an epoch are all that a holder of that epoch lacks.
+ *
+ * @param members in order of id
+ * @param groups in order of id
+ */
+public record Chart(long epoch, List<Member> members, List<Group> groups) {
+  /** What a node knows that has lost its disk. */
+  public static final Chart NONE = new Chart(ShardMap.FOUNDING - 1, List.of(), List.of());
+
+  public Chart {
+    members = List.copyOf(members);
+    groups = List.copyOf(groups);
+  }
+
+  /** A new cluster's chart. */
+  public static Chart founding(List<Member> members, List<Integer> directory, ShardMap map) {
+    var groups = new ArrayList<Group>();
+    groups.add(founder(Group.DIRECTORY, Optional.empty(), directory));
+    for (ShardMap.Range range : map.ranges()) {
+      var share = new Group.Share(range.slots(), Group.NO_PARENT, ShardMap.FOUNDING);
+      groups.add(founder(range.owner().shard(), Optional.of(share), range.owner().nodes()));
+    }
+    return NONE.with(new Chart(ShardMap.FOUNDING, members, groups));
+  }
+
+  private static Group founder(int id, Optional<Group.Share> share, List<Integer> nodes) {
+    return new Group(id, ShardMap.FOUNDING, share, nodes, false, Optional.empty());
+  }
+
+  /** Only in a whole chart, where ids have no gaps. */
+  public Optional<Member> member(int id) {
+    return id >= 0 && id < members.size() ? Optional.of(members.get(id)) : Optional.empty();
+  }
+
+  public Optional<Group> group(int id) {
+    return groups.stream().filter(group -> group.id() == id).findFirst();
+  }
+
+  /**
+   * The id of a shard's next child. It differs from its parent's by a multiple of the number of
+   * founding shards, so any shard's name says which of those it descends from.
+   */
+  public int nextChildOf(int parent) {
+    int step =
+        (int) shards().stream().filter(it -> it.share().get().parent() == Group.NO_PARENT).count();
+    Set<Integer> used = groups.stream().map(Group::id).collect(Collectors.toSet());
+    int child = parent;
+    while (used.contains(child)) {
+      child += step;
+    }
+    return child;
+  }
+
+  /** The groups that own slots. */
+  public List<Group> shards() {
+    return groups.stream().filter(group -> group.share().isPresent()).toList();
+  }
+
+  /** How many moves and splits are under way. */
+  public int tasks() {
+    return (int) groups.stream().filter(group -> group.task().isPresent()).count();
+  }
+
+  /** The ids of the groups that are being moved, split or founded. */
+  public Set<Integer> changing() {
+    var ids = new TreeSet<Integer>();
+    for (Group group : groups) {
+      group.task().ifPresent(_ -> ids.add(group.id()));
+      if (group.task().orElse(null) instanceof Group.Birth birth) {
+        ids.add(birth.parent());
+      }
+    }
+    return ids;
+  }
+
+  public ShardMap map() {
+    var ranges = new ArrayList<ShardMap.Range>();
+    for (Group shard : shards()) {
+      Group.Share share = shard.share().orElseThrow();
+      ranges.add(new ShardMap.Range(share.slots(), shard.owner(), share.since()));
+    }
+    ranges.sort(Comparator.comparing(ShardMap.Range::first));
+    return new ShardMap(ranges);
+  }
+
+  /** The part of this chart that changed after an epoch. */
+  public Chart since(long known) {
+    return new Chart(
+        epoch,
+        members.stream().filter(member -> member.epoch() > known).toList(),
+        groups.stream().filter(group -> group.epoch() > known).toList());
+  }
+
+  /** This chart, brought up to date by the part of a later one that it lacks. */
+  public Chart with(Chart later) {
+    return new Chart(
+        later.epoch,
+        overlay(members, later.members, Member::id),
+        overlay(groups, later.groups, Group::id));
+  }
+
+  private static <T> List<T> overlay(List<T> old, List<T> news, Function<T, Integer> id) {
+    var byId = new TreeMap<Integer, T>();
+    old.forEach(entry -> byId.put(id.apply(entry), entry));
+    news.forEach(entry -> byId.put(id.apply(entry), entry));
+    return List.copyOf(byId.values());
+  }
+}

@@ -1,0 +1,36 @@
+package dev.piecewise.store.contracts.placement;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+
+/**
+ * One replica of a group, as its node's host sees it. The host creates a tenant under the group's
+ * name, and the tenant creates the replica's log, its table and the table's client, which find
+ * whatever their disks hold.
+ */
+public final class Tenancy {
+  public static final Interface<Notice> TENANT = Interface.of("tenant", Notice.class);
+  public static final Interface<Left> LANDLORD = Interface.of("landlord", Left.class);
+
+  private Tenancy() {}
+
+  /** To a tenant. */
+  public sealed interface Notice {}
+
+  /** The group is new, and these are its founders. A replica that knows better ignores this. */
+  public record Found(List<Integer> members) implements Notice {
+    public Found {
+      members = List.copyOf(members);
+    }
+  }
+
+  /** Where the shards are now. */
+  public record Routes(ShardMap map) implements Notice {}
+
+  /** The group does not need this replica. Nothing more is sent until it has {@link Left}. */
+  public record Leave() implements Notice {}
+
+  /** The replica is durably erased and its machines have stopped, so they may be made anew. */
+  public record Left(int group) {}
+}

@@ -1,0 +1,69 @@
+package dev.piecewise.store.contracts.placement.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.Placement;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Asks for some changes in order, each at any desk and as often as it takes. With a window above 1
+ * it does not wait for one to end before it asks for the next.
+ */
+public final class AnyOperator implements SharedModel<Placement.Answer> {
+  private final List<Integer> nodes;
+  private final List<Change> changes;
+  private final int window;
+  private final TreeMap<Long, Outcome> outcomes = new TreeMap<>();
+  private int asked;
+
+  public AnyOperator(List<Integer> nodes, List<Change> changes, int window) {
+    this.nodes = List.copyOf(nodes);
+    this.changes = List.copyOf(changes);
+    this.window = window;
+  }
+
+  /** Those that are known so far, in the order of their changes. */
+  public List<Outcome> outcomes() {
+    return List.copyOf(outcomes.values());
+  }
+
+  public int unanswered() {
+    return asked - outcomes.size();
+  }
+
+  @Override
+  public void receive(Placement.Answer answer, Context context) {
+    Require.ofSender(answer.id() < asked, "only what was asked is answered");
+    Outcome before = outcomes.put(answer.id(), answer.outcome());
+    Require.ofSender(before == null || before.equals(answer.outcome()), "an id has one outcome");
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {}
+
+  @Override
+  public void offer(Actions actions) {
+    if (asked < changes.size() && unanswered() < window) {
+      actions.may("ask for the next change", step -> ask(asked++, step));
+    }
+    for (int each = 0; each < asked; each++) {
+      int id = each;
+      if (!outcomes.containsKey((long) id)) {
+        actions.will("ask again for " + id, step -> ask(id, step));
+      }
+    }
+  }
+
+  private void ask(int id, ModelContext step) {
+    Ref<Placement.Answer> self = Placement.CLIENT.at(step.choose(nodes));
+    step.at(self).send(self.as(Placement.DESK), new Placement.Ask(id, changes.get(id), self));
+  }
+}

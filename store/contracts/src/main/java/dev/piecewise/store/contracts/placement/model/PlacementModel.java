@@ -1,0 +1,161 @@
+package dev.piecewise.store.contracts.placement.model;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.Outcome.Reason;
+import dev.piecewise.store.contracts.placement.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Everything that placement may answer. Each id is decided once, between its first request and its
+ * first answer, against one table of who owns which slots. A split or a drain takes two steps, and
+ * a shard that is being split undergoes nothing else in between.
+ *
+ * <p>It does not know where replicas are, or which nodes are down: repairs and the balancer change
+ * the first at any time, and nobody can be sure of the second. {@link NeededReplicas} covers those.
+ */
+public final class PlacementModel implements SharedModel<Placement.Ask> {
+  private static final class Request {
+    final Change change;
+
+    /** Everyone who has asked, and so may be answered at any time. */
+    final List<Ref<Placement.Answer>> clients = new ArrayList<>();
+
+    /** Those of them who have asked since they were last answered. */
+    final List<Ref<Placement.Answer>> waiting = new ArrayList<>();
+
+    /** What it ends with if it is not rolled back; null until it has begun. */
+    Outcome intended;
+
+    Outcome outcome;
+
+    Request(Change change) {
+      this.change = change;
+    }
+  }
+
+  private final Estate estate;
+  private final TreeMap<Long, Request> requests = new TreeMap<>();
+
+  /** Starts from a chart in which no split is under way. Groups have so many replicas. */
+  public PlacementModel(Chart chart, int replicas) {
+    estate = new Estate(chart, replicas);
+  }
+
+  @Override
+  public void receive(Placement.Ask ask, Context context) {
+    Require.ofSender(ask.client().node() == context.self().node(), "a client uses its own desk");
+    Request request = requests.computeIfAbsent(ask.id(), _ -> new Request(ask.change()));
+    Require.ofSender(request.change.equals(ask.change()), "an id names one change");
+    for (var list : List.of(request.clients, request.waiting)) {
+      if (!list.contains(ask.client())) {
+        list.add(ask.client());
+      }
+    }
+  }
+
+  @Override
+  public void crashed(int node, Crash crash) {}
+
+  @Override
+  public void offer(Actions actions) {
+    for (long id : actions.among(Long.class, requests.keySet())) {
+      Request request = requests.get(id);
+      if (request.outcome != null) {
+        offerAnswers(id, request, actions);
+      } else if (request.intended != null) {
+        actions.will("finish " + id, step -> finish(request, step));
+      } else if (!isHeldUp(request.change)) {
+        actions.will("begin " + id, step -> begin(request, step));
+      }
+    }
+  }
+
+  private static void offerAnswers(long id, Request request, Actions actions) {
+    for (Ref<Placement.Answer> client : request.clients) {
+      Consumer<ModelContext> answer =
+          step -> {
+            request.waiting.remove(client);
+            step.at(Placement.DESK.at(client.node()))
+                .send(client, new Placement.Answer(id, request.outcome));
+          };
+      if (request.waiting.contains(client)) {
+        actions.will("answer " + id + " to " + client, answer);
+      } else {
+        actions.may("answer " + id + " to " + client, answer);
+      }
+    }
+  }
+
+  private boolean isHeldUp(Change change) {
+    return change instanceof Change.OfShard wanted
+        && requests.values().stream()
+            .anyMatch(
+                other ->
+                    other.intended != null
+                        && other.change instanceof Change.Split split
+                        && split.shard() == wanted.shard());
+  }
+
+  private void begin(Request request, ModelContext step) {
+    request.outcome = estate.foregone(request.change).orElse(null);
+    if (request.outcome != null) {
+      return;
+    }
+    List<Outcome> excuses = excusesFor(request.change);
+    int choice = step.choose(excuses.size() + 1);
+    if (choice > 0) {
+      request.outcome = excuses.get(choice - 1);
+      return;
+    }
+    switch (request.change) {
+      case Change.Split split -> request.intended = estate.plan(split);
+      case Change.Drain(int node) -> request.intended = estate.assign(node, Member.Role.DRAINED);
+      case Change.Undrain(int node) -> request.outcome = estate.assign(node, Member.Role.HOLDER);
+      case Change.Join join -> request.outcome = estate.admit(join);
+      case Change.Move _, Change.Unpin _ -> request.outcome = new Outcome.Done();
+    }
+  }
+
+  /** The ways in which a sound request may fail, since nodes seem to be down. */
+  private List<Outcome> excusesFor(Change change) {
+    var tooFew = new Outcome.Refused(Reason.TOO_FEW_NODES, estate.groupSize());
+    return switch (change) {
+      case Change.Split(int shard, _) ->
+          List.of(new Outcome.Refused(Reason.SHARD_DOWN, shard), tooFew);
+      case Change.Move(int shard, List<Integer> to) -> {
+        var excuses = new ArrayList<Outcome>();
+        excuses.add(new Outcome.RolledBack());
+        excuses.add(new Outcome.Refused(Reason.SHARD_DOWN, shard));
+        to.forEach(node -> excuses.add(new Outcome.Refused(Reason.NODE_DOWN, node)));
+        yield excuses;
+      }
+      case Change.Drain _ -> List.of(tooFew);
+      case Change.Unpin _, Change.Undrain _, Change.Join _ -> List.of();
+    };
+  }
+
+  private void finish(Request request, ModelContext step) {
+    boolean made =
+        request.change instanceof Change.Drain(int node)
+            ? estate.isDrained(node)
+            : !step.chooseBoolean();
+    if (made && request.change instanceof Change.Split split) {
+      estate.divide(split.shard(), (Outcome.Split) request.intended);
+    }
+    request.outcome = made ? request.intended : new Outcome.RolledBack();
+    request.intended = null;
+  }
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.piecewise</groupId>
+    <artifactId>piecewise</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>piecewise-placement</artifactId>
+  <description>Who owns which slots, and where: split, move, repair and balance.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-contracts</artifactId>
+    </dependency>
+  </dependencies>
+</project>

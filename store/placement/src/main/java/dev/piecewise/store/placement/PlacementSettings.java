@@ -1,0 +1,45 @@
+package dev.piecewise.store.placement;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * How placement paces itself. Time is counted in ticks, so a leader that was paused does not wake
+ * to find every node dead. No value here bears on safety.
+ *
+ * @param tick how often a host reports
+ * @param resend how often an order is repeated
+ * @param replicas how many a group should have, if there are enough nodes
+ * @param mostTasks moves and splits under way at once; half of them are kept for operators
+ * @param mostReceipts how many requests are remembered by their ids
+ */
+public record PlacementSettings(
+    Duration tick,
+    Duration resend,
+    Patience patience,
+    int replicas,
+    int mostTasks,
+    int mostReceipts) {
+  private static final int DOWN_TICKS = 5;
+
+  /**
+   * In ticks.
+   *
+   * @param down after this much silence, a node is given no new replicas
+   * @param dead after this much, its replicas are replaced, and tasks stop waiting for it
+   * @param calm how long the balancer keeps still after a move or split; empty for ever
+   */
+  public record Patience(int down, int dead, Optional<Integer> calm) {}
+
+  public static PlacementSettings production(
+      int repairAfterSeconds, Optional<Integer> balanceAfterSeconds) {
+    return new PlacementSettings(
+        Duration.ofSeconds(1),
+        Duration.ofMillis(200),
+        new Patience(
+            Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds),
+        3,
+        16,
+        1024);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Begins the moves that nobody asks for: off dead and drained nodes first, and then towards an even
+ * spread. Each is an ordinary change of members, so a wrong guess about a node wastes a copy and
+ * endangers nothing.
+ */
+final class Planner {
+  /** A node that is being filled still has to serve. */
+  private static final int MOST_ARRIVING = 2;
+
+  private final Register register;
+  private final Roll roll;
+  private final PlacementSettings settings;
+
+  /** The ticks for which the balancer must still keep out of an operator's way. */
+  private int calm;
+
+  Planner(Register register, Roll roll, PlacementSettings settings) {
+    this.register = register;
+    this.roll = roll;
+    this.settings = settings;
+    keepCalm();
+  }
+
+  void tick() {
+    calm = Math.max(0, calm - 1);
+  }
+
+  void heed(Change change) {
+    switch (change) {
+      case Change.Split _, Change.Move _ -> keepCalm();
+      case Change.Join _, Change.Undrain _, Change.Unpin _ -> calm = 0;
+      case Change.Drain _ -> {}
+    }
+  }
+
+  private void keepCalm() {
+    calm = settings.patience().calm().orElse(0);
+  }
+
+  void plan(Context context) {
+    while (2 * register.draft().tasks() < settings.mostTasks()) {
+      Optional<Group> next = next(register.draft(), context);
+      if (next.isEmpty()) {
+        return;
+      }
+      register.put(next.get());
+    }
+  }
+
+  private Optional<Group> next(Chart chart, Context context) {
+    var loads = new Loads(chart, roll::isUp, settings.replicas());
+    Set<Integer> changing = chart.changing();
+    List<Group> idle =
+        chart.groups().stream()
+            .filter(group -> !changing.contains(group.id()) && roll.mayAgree(group.members()))
+            .toList();
+    IntPredicate alive = node -> !roll.isDead(node);
+    IntPredicate welcome = node -> chart.member(node).orElseThrow().role() == Member.Role.HOLDER;
+    return mend(idle, loads, alive)
+        .map(marked("repair begun", context))
+        .or(() -> mend(idle, loads, welcome).map(marked("drain move begun", context)))
+        .or(() -> balance(idle, loads).map(marked("balancing move begun", context)));
+  }
+
+  private static UnaryOperator<Group> marked(String name, Context context) {
+    return group -> {
+      context.mark(name);
+      return group;
+    };
+  }
+
+  /** Also fills up a group that was founded when the cluster had too few nodes. */
+  private Optional<Group> mend(List<Group> idle, Loads loads, IntPredicate mayStay) {
+    return idle.stream()
+        .flatMap(
+            group ->
+                loads
+                    .mend(group.members(), mayStay)
+                    .filter(
+                        to -> !to.equals(group.members()) && to.stream().noneMatch(roll::isDead))
+                    .map(group::aimedAt)
+                    .stream())
+        .filter(move -> fits(move, loads))
+        .findFirst();
+  }
+
+  private Optional<Group> balance(List<Group> idle, Loads loads) {
+    if (calm > 0 || settings.patience().calm().isEmpty()) {
+      return Optional.empty();
+    }
+    var free = new TreeSet<>(loads.free());
+    List<Group> movable =
+        idle.stream()
+            .filter(group -> group.share().isPresent() && !group.pinned())
+            .filter(group -> free.containsAll(group.members()))
+            .toList();
+    Optional<Group> move = Balance.replicas(movable, loads);
+    return move.isPresent() ? move.filter(it -> fits(it, loads)) : Balance.leaders(movable, loads);
+  }
+
+  private static boolean fits(Group move, Loads loads) {
+    return move.destination().stream()
+        .allMatch(node -> move.members().contains(node) || loads.arrivingAt(node) < MOST_ARRIVING);
+  }
+}

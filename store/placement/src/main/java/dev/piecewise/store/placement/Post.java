@@ -1,0 +1,57 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Placement;
+import java.util.Optional;
+
+/** What hosts and the directory say to each other. */
+public final class Post {
+  public static final Interface<ToHost> HOST = Interface.of("host", ToHost.class);
+  public static final Interface<ToDirectory> DIRECTORY =
+      Interface.of("directory", ToDirectory.class);
+
+  /** In {@link News}: it comes from another host. */
+  static final int HEARSAY = -1;
+
+  private Post() {}
+
+  public static Ref<ToDirectory> directoryAt(int node) {
+    return DIRECTORY.at(node, Group.nameOf(Group.DIRECTORY));
+  }
+
+  /** Only the directory's leader heeds these. */
+  public sealed interface ToDirectory {}
+
+  /**
+   * A host's heartbeat, answered by {@link News}.
+   *
+   * @param known the epoch of its chart
+   * @param ready it durably knows this epoch, and runs every replica that it was given up to there
+   * @param unsure its incarnation, until it has had news that was proven fresh
+   */
+  public record Report(
+      int node, Member.Addresses addresses, long known, long ready, Optional<Long> unsure)
+      implements ToDirectory {}
+
+  public record Forward(Placement.Ask ask) implements ToDirectory {}
+
+  public sealed interface ToHost {}
+
+  /**
+   * What a committed chart has beyond the epoch {@code since}.
+   *
+   * @param leader the directory's leader, who sent this, or {@link #HEARSAY}
+   * @param freshFor no later chart had been shown to anyone when this incarnation started
+   */
+  public record News(long since, Chart changes, int leader, Optional<Long> freshFor)
+      implements ToHost {}
+
+  /** From a host that gets no answer from the directory, which may have moved. */
+  public record Query(int node, long known) implements ToHost {}
+
+  public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
+}

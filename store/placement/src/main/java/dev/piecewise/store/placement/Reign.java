@@ -1,0 +1,151 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.shard.Resharding;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The directory while it leads. Decisions are made on the register's draft, and nothing leaves this
+ * node that is not committed. So a deposed leader only repeats what is true, or was.
+ */
+final class Reign {
+  enum Reminder {
+    TICK,
+    RESEND
+  }
+
+  /** A host that waits to hear that the chart is fresh, and the confirmation that will show it. */
+  private record Doubt(long incarnation, long known, long confirmation) {}
+
+  private final PlacementSettings settings;
+  private final Register register;
+  private final Roll roll;
+  private final Clerk clerk;
+  private final Foreman foreman;
+  private final Planner planner;
+  private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
+
+  Reign(Register register, PlacementSettings settings) {
+    this.settings = settings;
+    this.register = register;
+    roll = new Roll(settings.patience());
+    clerk = new Clerk(register, roll, settings);
+    foreman = new Foreman(register, roll, settings);
+    planner = new Planner(register, roll, settings);
+  }
+
+  void begin(Context context) {
+    announce(register.committed().epoch(), context);
+    order(context);
+    context.setTimer(Reminder.TICK, settings.tick());
+  }
+
+  void take(Placement.Ask ask, Context context) {
+    if (register.hasRoom() && clerk.take(ask, context)) {
+      planner.heed(ask.change());
+      planner.plan(context);
+    }
+    register.flush(context);
+  }
+
+  void hear(Post.Report report, Context context) {
+    Member member = register.draft().member(report.node()).orElse(null);
+    if (member == null) {
+      return;
+    }
+    boolean readier = roll.hear(report.node(), report.ready());
+    tell(report.node(), report.known(), Optional.empty(), context);
+    report.unsure().ifPresent(incarnation -> doubt(report, incarnation, context));
+    if (!member.addresses().equals(report.addresses()) && register.hasRoom()) {
+      register.putMember(member.id(), report.addresses(), member.role());
+      register.flush(context);
+    }
+    if (readier) {
+      foreman.orderFor(report.node(), context);
+    }
+  }
+
+  void hear(Resharding.Report report, Context context) {
+    if (foreman.hear(report, context)) {
+      planner.plan(context);
+    }
+    register.flush(context);
+  }
+
+  /** The directory's own log has these members. */
+  void moved(List<Integer> members, Context context) {
+    foreman.directoryMoved(members, context);
+    register.flush(context);
+  }
+
+  void written(Context context) {
+    long before = register.committed().epoch();
+    List<Post.Relay> answers = register.written();
+    if (register.committed().epoch() > before) {
+      announce(before, context);
+      order(context);
+    }
+    answers.forEach(answer -> Register.send(answer, context));
+  }
+
+  void confirmed(long number, Context context) {
+    for (int node : List.copyOf(doubts.keySet())) {
+      Doubt doubt = doubts.get(node);
+      if (doubt.confirmation() <= number) {
+        doubts.remove(node);
+        tell(node, doubt.known(), Optional.of(doubt.incarnation()), context);
+      }
+    }
+  }
+
+  void remind(Reminder reminder, Context context) {
+    switch (reminder) {
+      case RESEND -> order(context);
+      case TICK -> {
+        roll.tick(register.draft().members().size());
+        planner.tick();
+        if (register.hasRoom()) {
+          foreman.giveUpOnTheDead(context);
+          planner.plan(context);
+          register.flush(context);
+        }
+        context.setTimer(Reminder.TICK, settings.tick());
+      }
+    }
+  }
+
+  private void order(Context context) {
+    if (foreman.orderAll(context)) {
+      context.setTimer(Reminder.RESEND, settings.resend());
+    }
+  }
+
+  private void doubt(Post.Report report, long incarnation, Context context) {
+    Doubt before = doubts.get(report.node());
+    if (before == null || before.incarnation() != incarnation) {
+      doubts.put(report.node(), new Doubt(incarnation, report.known(), register.confirm(context)));
+    }
+  }
+
+  private void announce(long since, Context context) {
+    Post.News news = news(since, Optional.empty(), context);
+    register.committed().members().forEach(member -> context.send(Post.HOST.at(member.id()), news));
+  }
+
+  private void tell(int node, long since, Optional<Long> freshFor, Context context) {
+    context.send(Post.HOST.at(node), news(since, freshFor, context));
+  }
+
+  /** Most heartbeats find nothing new, and must not cost a pass over the chart. */
+  private Post.News news(long since, Optional<Long> freshFor, Context context) {
+    Chart chart = register.committed();
+    Chart changes =
+        since < chart.epoch() ? chart.since(since) : new Chart(chart.epoch(), List.of(), List.of());
+    return new Post.News(since, changes, context.self().node(), freshFor);
+  }
+}

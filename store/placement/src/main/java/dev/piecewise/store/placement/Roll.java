@@ -1,0 +1,61 @@
+package dev.piecewise.store.placement;
+
+import java.util.List;
+import java.util.TreeMap;
+
+/** What one reign has heard from the hosts. It starts out taking nobody for down. */
+final class Roll {
+  private final PlacementSettings.Patience patience;
+
+  /** The ticks since each node last reported. Absent for none. */
+  private final TreeMap<Integer, Integer> silence = new TreeMap<>();
+
+  /** The highest epoch that each node has been ready for. Absent until it reports. */
+  private final TreeMap<Integer, Long> ready = new TreeMap<>();
+
+  Roll(PlacementSettings.Patience patience) {
+    this.patience = patience;
+  }
+
+  /** Returns whether the node is ready for more than it was. */
+  boolean hear(int node, long epoch) {
+    silence.remove(node);
+    boolean readier = !isReady(node, epoch);
+    if (readier) {
+      ready.put(node, epoch);
+    }
+    return readier;
+  }
+
+  void tick(int nodes) {
+    for (int node = 0; node < nodes; node++) {
+      silence.put(node, Math.min(silenceOf(node) + 1, patience.dead() + 1));
+    }
+  }
+
+  boolean isReady(int node, long epoch) {
+    return ready.containsKey(node) && ready.get(node) >= epoch;
+  }
+
+  boolean isUp(int node) {
+    return ready.containsKey(node) && !isDown(node);
+  }
+
+  /** The first tick may come at once, so it does not count. */
+  boolean isDown(int node) {
+    return silenceOf(node) > patience.down();
+  }
+
+  boolean isDead(int node) {
+    return silenceOf(node) > patience.dead();
+  }
+
+  /** Whether enough of these nodes may be running for their group to agree on anything. */
+  boolean mayAgree(List<Integer> members) {
+    return 2 * members.stream().filter(this::isDown).count() < members.size();
+  }
+
+  private int silenceOf(int node) {
+    return silence.getOrDefault(node, 0);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/** Creates the three machines of one replica, and lasts as long as they do. */
+public final class Tenant implements Machine<Object> {
+  /** What a tenant serves, the main interface first. */
+  public static final List<Interface<?>> INTERFACES = List.of(Tenancy.TENANT, Log.OWNER);
+
+  /** Each is created before the one that speaks to it first. */
+  @Override
+  public void start(Context context) {
+    String name = context.self().name();
+    if (isShard(context)) {
+      context.create(Shard.REPLICA, name);
+    } else {
+      context.create(Post.DIRECTORY, name);
+    }
+    context.create(Log.REPLICA, name);
+    context.create(Table.REPLICA, name);
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Tenancy.Found(List<Integer> members) ->
+          context.send(context.self(Log.REPLICA), new Log.Found(members));
+      case Tenancy.Routes(ShardMap map) -> {
+        if (isShard(context)) {
+          context.send(context.self(Resharding.SHARD), new Resharding.Chart(map));
+        }
+      }
+      case Tenancy.Leave() -> context.send(context.self(Log.REPLICA), new Log.Retire());
+      case Log.Erased() -> {
+        Ref<?> self = context.self();
+        context.send(Tenancy.LANDLORD.at(self.node()), new Tenancy.Left(Group.idOf(self.name())));
+        context.stop();
+      }
+      default -> throw new UnexpectedInput("a tenant does not take " + message);
+    }
+  }
+
+  private static boolean isShard(Context context) {
+    return Group.idOf(context.self().name()) != Group.DIRECTORY;
+  }
+}

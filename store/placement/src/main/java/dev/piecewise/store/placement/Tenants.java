@@ -1,0 +1,102 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The replicas on a host's node, by group. Each of these sets holds the one after it. */
+final class Tenants {
+  /** Stored: those that may have something on disk. */
+  private final TreeSet<Integer> held = new TreeSet<>();
+
+  private final TreeSet<Integer> running = new TreeSet<>();
+  private final TreeSet<Integer> leaving = new TreeSet<>();
+
+  /** Those that it should lead come first, so that they are dealt evenly to its threads. */
+  static List<Integer> wantedOn(int node, Chart chart) {
+    return chart.groups().stream()
+        .filter(group -> group.hosts().contains(node))
+        .sorted(
+            Comparator.comparing((Group group) -> group.id() == Group.DIRECTORY)
+                .thenComparing(group -> group.hosts().indexOf(node)))
+        .map(Group::id)
+        .toList();
+  }
+
+  List<Integer> staying() {
+    return running.stream().filter(group -> !leaving.contains(group)).toList();
+  }
+
+  void recover(Context context) {
+    if (context.disk().get(Rows.HELD) instanceof List<?> stored) {
+      stored.forEach(group -> held.add((Integer) group));
+    }
+  }
+
+  /** The row to store along with a new chart. */
+  Disk.Put reserve(Chart chart, int node) {
+    held.addAll(wantedOn(node, chart));
+    return row();
+  }
+
+  /**
+   * Starts every replica that is held, even one that seems to be surplus, since the chart may be
+   * old. Returns false if one that is wanted must first finish leaving.
+   */
+  boolean admit(Chart chart, Context context) {
+    List<Integer> wanted = wantedOn(context.self().node(), chart);
+    for (int id : Stream.concat(wanted.stream(), held.stream()).toList()) {
+      if (running.add(id)) {
+        Ref<Tenancy.Notice> tenant = context.create(Tenancy.TENANT, Group.nameOf(id));
+        context.send(tenant, new Tenancy.Routes(chart.map()));
+        Group group = chart.group(id).orElseThrow();
+        if (group.task().orElse(null) instanceof Group.Founding) {
+          context.send(tenant, new Tenancy.Found(group.members()));
+        }
+      }
+    }
+    return wanted.stream().noneMatch(leaving::contains);
+  }
+
+  void evict(Chart chart, Context context) {
+    List<Integer> wanted = wantedOn(context.self().node(), chart);
+    for (int group : running) {
+      if (!wanted.contains(group) && leaving.add(group)) {
+        context.send(tenant(group, context), new Tenancy.Leave());
+      }
+    }
+  }
+
+  void left(int group, Chart chart, Context context) {
+    Require.ofSender(leaving.remove(group), "a tenant leaves only when it is told to");
+    running.remove(group);
+    if (wantedOn(context.self().node(), chart).contains(group)) {
+      context.mark("replica wanted again while leaving");
+    } else {
+      held.remove(group);
+      context.disk().write(List.of(row()));
+    }
+    context.mark("replica erased");
+  }
+
+  void route(ShardMap map, Context context) {
+    staying().forEach(group -> context.send(tenant(group, context), new Tenancy.Routes(map)));
+  }
+
+  private Disk.Put row() {
+    return new Disk.Put(Rows.HELD, List.copyOf(held));
+  }
+
+  private static Ref<Tenancy.Notice> tenant(int group, Context context) {
+    return Tenancy.TENANT.at(context.self().node(), Group.nameOf(group));
+  }
+}
