@@ -32,7 +32,7 @@ class BoundariesTest {
   };
 
   @ParameterizedTest
-  @ValueSource(strings = {"replication", "table", "participant", "coordinator"})
+  @ValueSource(strings = {"replication", "table", "participant", "coordinator", "placement"})
   void aComponentSeesTheOthersOnlyThroughContracts(String component) {
     knowsOnly("dev.piecewise.store." + component + "..", MACHINE, CHECKER, CONTRACTS);
   }

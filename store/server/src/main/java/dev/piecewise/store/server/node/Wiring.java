@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -61,7 +62,8 @@ final class Wiring {
                 Host.INTERFACES,
                 Tenant.INTERFACES,
                 Directory.INTERFACES,
-                Splitter.INTERFACES)
+                Splitter.INTERFACES,
+                List.of(Resharding.SHARD))
             .flatMap(List::stream)
             .toList(),
         Stream.of(
