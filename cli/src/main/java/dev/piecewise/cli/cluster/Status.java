@@ -1,5 +1,6 @@
 package dev.piecewise.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.server.node.Address;
 import java.util.List;
@@ -26,7 +27,7 @@ public record Status(
       String data,
       Life state,
       long coordinated,
-      boolean drained) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained) {}
 
   /** A shard. Each of its {@code slots} is a first and a last slot. */
   public record Shard(
@@ -35,7 +36,7 @@ public record Status(
       List<Integer> replicas,
       Integer leader,
       Health state,
-      boolean pinned) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinned) {}
 
   public enum Life {
     UP,

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -9,6 +8,7 @@ import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
