@@ -8,6 +8,9 @@ import org.HdrHistogram.IntCountsHistogram;
 final class Timeline {
   private static final double TICK_SECONDS = 0.1;
 
+  /** A request that is older than this when a fault strikes was stalled by the one before. */
+  private static final double UNDER_WAY_SECONDS = 0.2;
+
   /** Rates are for each second. With no answers there are no waits, and they are 0. */
   record Point(
       double at, double answered, double failed, double p50Ms, double p99Ms, double longestMs) {}
@@ -20,16 +23,17 @@ final class Timeline {
 
     /** Exact, and counts those that were given up too. */
     long longestNanos;
+
+    /** The same for the waits that began here, and not those that ended. */
+    long longestBegunNanos;
   }
 
   private final List<Tick> ticks = new ArrayList<>();
 
   synchronized void add(long endNanos, long waitNanos, boolean answered) {
-    int index = indexOf(endNanos / 1e9);
-    while (ticks.size() <= index) {
-      ticks.add(new Tick());
-    }
-    Tick tick = ticks.get(index);
+    Tick first = tickAt(endNanos - waitNanos);
+    first.longestBegunNanos = Math.max(first.longestBegunNanos, waitNanos);
+    Tick tick = tickAt(endNanos);
     tick.longestNanos = Math.max(tick.longestNanos, waitNanos);
     if (answered) {
       tick.waits.recordValue(Math.max(0, waitNanos / 1_000));
@@ -38,10 +42,10 @@ final class Timeline {
     }
   }
 
-  /** The longest wait that ended between two times. */
-  synchronized double longestMs(double from, double to) {
-    return between(indexOf(from), indexOf(to) + 1).stream()
-            .mapToLong(tick -> tick.longestNanos)
+  /** The longest wait of a request that was under way at one time, or began before another. */
+  synchronized double stallMs(double from, double to) {
+    return between(indexOf(from - UNDER_WAY_SECONDS), indexOf(to - UNDER_WAY_SECONDS)).stream()
+            .mapToLong(tick -> tick.longestBegunNanos)
             .max()
             .orElse(0)
         / 1e6;
@@ -69,6 +73,14 @@ final class Timeline {
               sum.longestNanos / 1e6));
     }
     return points;
+  }
+
+  private Tick tickAt(long nanos) {
+    int index = indexOf(nanos / 1e9);
+    while (ticks.size() <= index) {
+      ticks.add(new Tick());
+    }
+    return ticks.get(index);
   }
 
   private List<Tick> between(int first, int end) {

@@ -195,7 +195,7 @@ public final class Trial {
     var faults = new ArrayList<>(nemesis.faults());
     for (int at = 0; at < faults.size(); at++) {
       double until = at + 1 < faults.size() ? faults.get(at + 1).from() : loadSeconds;
-      faults.set(at, faults.get(at).withStall(ledgerWaits.longestMs(faults.get(at).from(), until)));
+      faults.set(at, faults.get(at).withStall(ledgerWaits.stallMs(faults.get(at).from(), until)));
     }
     dossier.save(
         new Run(
