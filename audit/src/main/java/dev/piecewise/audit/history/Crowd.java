@@ -15,8 +15,16 @@ final class Crowd {
   private static final int LIST_CLIENTS = 16;
   private static final int TELLERS = 8;
   private static final int ACTS_PER_CONNECTION = 50;
-  private static final Duration REST = Duration.ofMillis(2);
-  private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(20);
+  private static final int REST_MILLIS = 2;
+  private static final int REST_AFTER_FAILURE_MILLIS = 18;
+
+  /**
+   * Readers at each node who ask seldom and wait long. A busy client is stuck from the first moment
+   * of a pause, so only these put reads to a leader after it was deposed, and hear its answers.
+   */
+  private static final int STRAGGLERS = 32;
+
+  private static final int LONGEST_STRAGGLE_MILLIS = 2_000;
 
   /** Most clients soon leave a silent node, so that work goes on elsewhere during a fault. */
   private static final Duration HASTY = Duration.ofMillis(400);
@@ -36,7 +44,7 @@ final class Crowd {
     round = next;
   }
 
-  /** Each needs a thread. Most hop between nodes, and one more reader stays at each. */
+  /** Each needs a thread. Most hop between nodes, and some readers stay at each. */
   List<Callable<Void>> clients(SplittableRandom seeds) {
     var clients = new ArrayList<Callable<Void>>();
     int nodes = round.recorder().nodeCount();
@@ -46,40 +54,68 @@ final class Crowd {
           each < TELLERS
               ? in -> new Teller(in.recorder(), in.names(), random)
               : in -> new ListClient(in.names(), random);
-      clients.add(client(habit, () -> random.nextInt(nodes), each % 4 == 0 ? PATIENT : HASTY));
+      Duration patience = each % 4 == 0 ? PATIENT : HASTY;
+      clients.add(new Member(habit, () -> random.nextInt(nodes), patience, () -> REST_MILLIS));
     }
     for (int node = 0; node < nodes; node++) {
       int home = node;
-      var random = seeds.split();
-      clients.add(client(in -> new ListClient(in.names(), random)::glance, () -> home, HASTY));
+      clients.add(new Member(glancing(seeds.split()), () -> home, HASTY, () -> REST_MILLIS));
+      for (int each = 0; each < STRAGGLERS; each++) {
+        var random = seeds.split();
+        IntSupplier rest = () -> random.nextInt(LONGEST_STRAGGLE_MILLIS);
+        clients.add(new Member(glancing(random), () -> home, PATIENT, rest));
+      }
     }
     return clients;
   }
 
-  private Callable<Void> client(
-      Function<Round, Habit> habitIn, IntSupplier node, Duration patience) {
-    return () -> {
+  private static Function<Round, Habit> glancing(SplittableRandom random) {
+    return in -> new ListClient(in.names(), random)::glance;
+  }
+
+  private final class Member implements Callable<Void> {
+    private final Function<Round, Habit> habitIn;
+    private final IntSupplier node;
+    private final Duration patience;
+    private final IntSupplier restMillis;
+
+    Member(
+        Function<Round, Habit> habitIn,
+        IntSupplier node,
+        Duration patience,
+        IntSupplier restMillis) {
+      this.habitIn = habitIn;
+      this.node = node;
+      this.patience = patience;
+      this.restMillis = restMillis;
+    }
+
+    @Override
+    public Void call() throws InterruptedException {
       while (!stopping.getAsBoolean()) {
         Round current = round;
         Habit habit = habitIn.apply(current);
-        while (current.equals(round) && !stopping.getAsBoolean()) {
-          visit(current.recorder(), habit, node.getAsInt(), patience);
+        while (goesOn(current)) {
+          visit(current, habit);
         }
       }
       return null;
-    };
-  }
+    }
 
-  private void visit(Recorder recorder, Habit habit, int node, Duration patience)
-      throws InterruptedException {
-    try (var connection = recorder.connect(node, patience)) {
-      for (int each = 0; each < ACTS_PER_CONNECTION && !stopping.getAsBoolean(); each++) {
-        habit.act(connection);
-        Thread.sleep(REST);
+    private void visit(Round current, Habit habit) throws InterruptedException {
+      try (var connection = current.recorder().connect(node.getAsInt(), patience)) {
+        for (int each = 0; each < ACTS_PER_CONNECTION && goesOn(current); each++) {
+          habit.act(connection);
+          Thread.sleep(restMillis.getAsInt());
+        }
+      } catch (IOException _) {
+        // The history has whatever was left unanswered.
+        Thread.sleep(REST_AFTER_FAILURE_MILLIS + restMillis.getAsInt());
       }
-    } catch (IOException _) {
-      // The history has whatever was left unanswered.
-      Thread.sleep(REST_AFTER_FAILURE);
+    }
+
+    private boolean goesOn(Round current) {
+      return current.equals(round) && !stopping.getAsBoolean();
     }
   }
 }

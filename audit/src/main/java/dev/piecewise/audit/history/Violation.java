@@ -40,8 +40,13 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     this(kind, sentence, List.of());
   }
 
+  /** The evidence in a few lines. */
+  public List<String> excerpt() {
+    return Excerpt.of(this);
+  }
+
   @Override
   public String toString() {
-    return kind + ": " + sentence + evidence.stream().map(e -> "\n    " + e).collect(joining());
+    return kind + ": " + sentence + excerpt().stream().map(e -> "\n    " + e).collect(joining());
   }
 }

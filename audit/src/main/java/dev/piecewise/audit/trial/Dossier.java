@@ -1,7 +1,6 @@
 package dev.piecewise.audit.trial;
 
 import dev.piecewise.audit.faults.Event;
-import dev.piecewise.audit.history.Exchange;
 import dev.piecewise.audit.history.Violation;
 import dev.piecewise.audit.operator.Json;
 import java.io.IOException;
@@ -100,9 +99,6 @@ public record Dossier(Path path) {
   }
 
   private static Report.Finding finding(Violation violation) {
-    return new Report.Finding(
-        violation.kind().name(),
-        violation.sentence(),
-        violation.evidence().stream().map(Exchange::toString).toList());
+    return new Report.Finding(violation.kind().name(), violation.sentence(), violation.excerpt());
   }
 }

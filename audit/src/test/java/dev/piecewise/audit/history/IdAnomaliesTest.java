@@ -44,6 +44,28 @@ class IdAnomaliesTest {
   }
 
   @Test
+  void aLateResendExpiresOnlyWithNoOutcomeOnRecord() {
+    isAllowed(
+        """
+        1 1-2 TXN t UNTIL 5 SET x a, = -TRYAGAIN
+        1 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        2 8-9 GET x = nil
+        """);
+    shows(
+        UNSTEADY_ID,
+        """
+        1 1-2 TXN t UNTIL 5 SET x a, = +COMMITTED
+        1 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        """);
+    shows(
+        REFUSED_WRITE,
+        """
+        1 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        2 8-9 GET x = a,
+        """);
+  }
+
+  @Test
   void anIdIsUsedForSomethingElse() {
     shows(
         UNSTEADY_ID,

@@ -27,6 +27,20 @@ class ListAnomaliesTest {
   }
 
   @Test
+  void wideOperationsAreShownWithOnlyTheKeysThatMatter() {
+    var violations =
+        HandMade.violations(
+            """
+            1 1-9 APPEND u a,; APPEND v a,; APPEND w a,; APPEND x a,; APPEND y b, = [:2 :2 :2 :2 :2]
+            2 1-9 MGET p q r x y = [nil nil nil a, nil]
+            """);
+    assertThat(violations.getFirst().excerpt())
+        .map(line -> line.substring(line.indexOf('#')))
+        .containsExactlyInAnyOrder(
+            "#1 MULTI APPEND x a, | APPEND y b, | … -> [:2 :2]", "#2 MGET x y … -> [\"a,\" nil]");
+  }
+
+  @Test
   void aReadMayMissAWriteOnlyUntilItIsAcknowledged() {
     isAllowed(
         """
