@@ -126,6 +126,11 @@ public final class Piece {
             composition.parts(), composition.hidings(), Lists.plus(composition.watches(), watch)));
   }
 
+  /** For the checker's own use: this piece with another in the place of a run of its parts. */
+  public Piece replacing(int from, int to, Piece other) {
+    return new Piece(composition.replacing(from, to, other.composition));
+  }
+
   public String name() {
     return composition.name();
   }

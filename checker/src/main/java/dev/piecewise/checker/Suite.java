@@ -16,6 +16,14 @@ public interface Suite {
     return List.of();
   }
 
+  /**
+   * How to build this team's real pieces for models of any size. A model that some check refines
+   * just as it is used needs none.
+   */
+  default List<Counterpart> counterparts() {
+    return List.of();
+  }
+
   default Optional<Check> find(String name) {
     return checks().stream().filter(check -> check.name().equals(name)).findFirst();
   }

@@ -148,6 +148,24 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
             .toList());
   }
 
+  /** Puts a piece in the place of a run of parts. What hid or watched those does so to it. */
+  public Composition replacing(int from, int to, Composition other) {
+    Scope inner = other.scope().shifted(from);
+    var all = new ArrayList<Watch>();
+    for (Watch each : watches) {
+      if (!each.scope.isInside(from, to)) {
+        all.add(new Watch(each.name, each.factory, each.scope.replacing(to, inner)));
+      }
+    }
+    other.watches.forEach(
+        each -> all.add(new Watch(each.name, each.factory, each.scope.shifted(from))));
+    return new Composition(
+        Lists.concat(
+            Lists.concat(parts.subList(0, from), other.parts), parts.subList(to, parts.size())),
+        scope().replacing(to, inner).hidings(),
+        List.copyOf(all));
+  }
+
   /** A model can stand in for a piece only if the two look alike from outside. */
   public void requireSameOutside(Composition model) {
     for (Interface<?> face : exported()) {

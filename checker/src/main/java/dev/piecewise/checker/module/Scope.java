@@ -2,6 +2,7 @@ package dev.piecewise.checker.module;
 
 import dev.piecewise.machine.Interface;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A piece inside a composition, as seen from outside: a run of parts, and what is hidden in it.
@@ -31,6 +32,23 @@ public record Scope(int from, int to, List<Hiding> hidings) {
         from + by,
         to + by,
         hidings.stream().map(each -> new Hiding(each.face, each.from + by, each.to + by)).toList());
+  }
+
+  /** Whether this is a part of a run of parts, and not all of it. */
+  boolean isInside(int first, int end) {
+    return first <= from && to <= end && to - from < end - first;
+  }
+
+  /** This scope once {@code inner} has replaced the parts from its own start up to {@code end}. */
+  Scope replacing(int end, Scope inner) {
+    IntUnaryOperator moved = index -> index < end ? index : index - end + inner.to;
+    List<Hiding> kept =
+        hidings.stream()
+            .filter(each -> !new Scope(each.from, each.to, List.of()).isInside(inner.from, end))
+            .map(each -> new Hiding(each.face, moved.applyAsInt(each.from), moved.applyAsInt(each.to)))
+            .toList();
+    return new Scope(
+        moved.applyAsInt(from), moved.applyAsInt(to), Lists.concat(kept, inner.hidings));
   }
 
   Scope renamed(Interface<?> old, Interface<?> face) {

@@ -14,8 +14,8 @@ import java.util.Set;
  * @param code its interfaces with the classes behind them
  * @param size its machines as they begin, or nothing if sizes do not count
  */
-record Identity(String name, boolean model, Set<Object> code, Set<Object> size) {
-  static List<Identity> ofParts(Piece piece, boolean withSize) {
+public record Identity(String name, boolean model, Set<Object> code, Set<Object> size) {
+  public static List<Identity> ofParts(Piece piece, boolean withSize) {
     return piece.composition().parts().stream().map(part -> of(part, withSize)).toList();
   }
 

@@ -193,13 +193,13 @@ public final class Acceptor {
         candidates.stream()
             .flatMap(candidate -> candidate.state.on(input, null).stream())
             .filter(transition -> !transition.shown().isEmpty())
-            .map(transition -> "\n  " + describe(transition.shown()))
+            .map(transition -> "\n  " + Sighting.describe(transition.shown()))
             .distinct()
             .sorted()
             .toList();
     String detail =
         "The model has no whole step for: "
-            + describe(step.subList(at, step.size()))
+            + Sighting.describe(step.subList(at, step.size()))
             + (allowed.isEmpty() ? "\nIt can do nothing visible there." : "\nIt allows there:")
             + String.join("", allowed.subList(0, Math.min(allowed.size(), MOST_ALTERNATIVES_SHOWN)))
             + (allowed.size() > MOST_ALTERNATIVES_SHOWN
@@ -218,20 +218,5 @@ public final class Acceptor {
         real.subjectName() + " " + deed + " where " + model.subjectName() + " cannot",
         real.subjectName(),
         detail);
-  }
-
-  private static String describe(List<Sighting> sightings) {
-    return sightings.stream()
-        .map(
-            sighting ->
-                switch (sighting.event()) {
-                  case Event.Sent sent ->
-                      "send " + new Envelope(sent.to(), sent.message(), sent.localSender());
-                  case Event.Delivered delivered ->
-                      "take " + new Envelope(delivered.to(), delivered.message(), null);
-                  case Event.Created created -> "create " + created.machine();
-                  case Event.Crashed crashed -> "crash node " + crashed.node();
-                })
-        .collect(Collectors.joining(", then "));
   }
 }

@@ -100,7 +100,7 @@ record Evidence(Violation violation, Path file) {
     }
   }
 
-  private static Path write(Session session, Violation violation, List<Step> steps) {
+  static Path write(Session session, Violation violation, List<Step> steps) {
     var entries = new ArrayList<Trace.Entry>();
     int safe =
         violation.kind() == Violation.Kind.HANG ? Math.max(0, steps.size() - 1) : steps.size();

@@ -58,12 +58,7 @@ public final class Replayer {
     for (Trace.Entry entry : trace.entries()) {
       step++;
       List<Input> possible = world.possible();
-      Input input =
-          possible.stream()
-              .filter(each -> entry.input().startsWith(Trace.Entry.nameOf(each, List.of())))
-              .filter(each -> Trace.Entry.nameOf(each, possible).equals(entry.input()))
-              .findFirst()
-              .orElse(null);
+      Input input = entry.among(possible).orElse(null);
       if (input == null) {
         diverge(
             "\""

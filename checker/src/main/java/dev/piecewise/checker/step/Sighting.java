@@ -1,5 +1,7 @@
 package dev.piecewise.checker.step;
 
+import java.util.stream.Collectors;
+import java.util.List;
 import dev.piecewise.checker.Event;
 
 /**
@@ -18,5 +20,21 @@ public record Sighting(Event event, int seenBy, boolean inbound) {
 
   public boolean isSeenBy(int bit) {
     return (seenBy & bit) != 0;
+  }
+
+  /** Some events in words, on one line. */
+  public static String describe(List<Sighting> sightings) {
+    return sightings.stream()
+        .map(
+            sighting ->
+                switch (sighting.event()) {
+                  case Event.Sent sent ->
+                      "send " + new Envelope(sent.to(), sent.message(), sent.localSender());
+                  case Event.Delivered delivered ->
+                      "take " + new Envelope(delivered.to(), delivered.message(), null);
+                  case Event.Created created -> "create " + created.machine();
+                  case Event.Crashed crashed -> "crash node " + crashed.node();
+                })
+        .collect(Collectors.joining(", then "));
   }
 }

@@ -6,6 +6,7 @@ import dev.piecewise.checker.step.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
@@ -49,6 +50,14 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
               .toList()
               .indexOf(input);
       return rank > 0 ? text + " (namesake " + rank + ")" : text;
+    }
+
+    /** The input that this entry names, if it is possible. */
+    public Optional<Input> among(List<Input> possible) {
+      return possible.stream()
+          .filter(each -> input.startsWith(nameOf(each, List.of())))
+          .filter(each -> nameOf(each, possible).equals(input))
+          .findFirst();
     }
 
     public Entry named(String name) {

@@ -13,7 +13,7 @@ public final class Ready {
   public final int fromNode;
 
   /** The part that sent a message. */
-  final int sender;
+  public final int sender;
 
   /** Whether an earlier message waits on the same local link. */
   boolean queuedBehind;

@@ -1,0 +1,33 @@
+package dev.piecewise.checker;
+
+import java.util.function.Function;
+import java.util.List;
+import dev.piecewise.checker.module.Lists;
+import java.util.function.Predicate;
+/**
+ * How to build the real piece that a model stands for, at whatever size a check gave the model.
+ * With it, a violation that was found against the model can be tried on real code. Immutable.
+ *
+ * @param real gets the model as it is before its first step. The piece that it returns may rest on
+ *     further models
+ * @param damageGuards what the real piece assumes about damaged disks, and the model does not
+ */
+public record Counterpart(
+    Class<?> model, Function<Object, Piece> real, List<Condition> damageGuards) {
+  /**
+   * A monitor of the real piece that can say what its model would hold now. Invariants that look
+   * inside the model get this instead, and so can be tested on real code.
+   */
+  public interface Portrait extends Monitor {
+    Object asModel();
+  }
+
+  public static <M> Counterpart of(Class<M> model, Function<M, Piece> real) {
+    return new Counterpart(model, each -> real.apply(model.cast(each)), List.of());
+  }
+
+  /** See {@link Check#damageOnlyWhen}. */
+  public Counterpart damageOnlyWhen(String name, Predicate<View> holds) {
+    return new Counterpart(model, real, Lists.plus(damageGuards, new Condition(name, holds)));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.piecewise.checker.drift;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.plan.Identity;
+import java.util.List;
+import java.util.Optional;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Suite;
+/** Knows, from some suites, which real piece each model stands for. */
+final class Counterparts {
+  /** The real piece for a run of a composition's parts, which ends before {@code to}. */
+  record Match(int from, int to, Piece real, List<Condition> damageGuards) {}
+
+  private final List<Counterpart> declared;
+  private final List<Check> refinements;
+
+  Counterparts(List<? extends Suite> suites) {
+    declared = suites.stream().flatMap(suite -> suite.counterparts().stream()).toList();
+    refinements =
+        suites.stream()
+            .flatMap(suite -> suite.checks().stream())
+            .filter(check -> check.model().isPresent() && check.occasion() != Check.Occasion.CONTROL)
+            .toList();
+  }
+
+  /** Empty if the part is real, or is a driver that stands for nothing in particular. */
+  Optional<Match> at(Piece piece, int index) {
+    Part part = piece.composition().parts().get(index);
+    return part.model() ? declared(part, index).or(() -> refined(piece, index)) : Optional.empty();
+  }
+
+  private Optional<Match> declared(Part part, int index) {
+    for (Object model : part.links().isEmpty() ? machinesOf(part) : List.of()) {
+      for (Counterpart each : declared) {
+        if (each.model().isInstance(model)) {
+          return Optional.of(
+              new Match(index, index + 1, each.real().apply(model), each.damageGuards()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Match> refined(Piece piece, int index) {
+    List<Identity> used = Identity.ofParts(piece, true);
+    for (Check check : refinements) {
+      Piece model = check.model().orElseThrow();
+      int to = index + model.composition().parts().size();
+      if (to <= used.size()
+          && model.composition().parts().getFirst().name().equals(used.get(index).name())
+          && used.subList(index, to).equals(Identity.ofParts(model, true))) {
+        return Optional.of(new Match(index, to, check.subject(), List.of()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A part's machines as they are before their first steps. */
+  static List<Object> machinesOf(Part part) {
+    return part.addresses()
+        .<Object>map(address -> part.binding(address.face()).factory().apply(address))
+        .toList();
+  }
+}

@@ -1,0 +1,164 @@
+package dev.piecewise.checker.drift;
+
+import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.search.Rerun;
+import java.util.Set;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.Violation;
+/**
+ * Puts real pieces back for a check's models, one at a time. The run that one replacement finds is
+ * the script for the next, so each search crosses only one layer of a deep stack.
+ */
+final class PuttingBack {
+  private final Counterparts counterparts;
+  private final Options options;
+  private final Crew crew;
+  private final Allowance allowance;
+  private final Violation original;
+  private final List<Step> originalSteps;
+  private final Set<String> replacements = new LinkedHashSet<>();
+
+  /** How far it has come: a run of a cast, which ends in the violation if {@code recurred}. */
+  private Cast cast;
+
+  private Rerun rerun;
+  private Counterexample run;
+  private boolean recurred = true;
+  private String blames;
+
+  PuttingBack(
+      Check check, Counterexample found, Counterparts counterparts, Options options, Crew crew) {
+    this.counterparts = counterparts;
+    this.options = options;
+    this.crew = crew;
+    allowance = new Allowance(options);
+    original = found.violation;
+    originalSteps = found.steps;
+    cast = Cast.of(check);
+    rerun = new Rerun(check, options, crew);
+    run = found;
+    blames = original.blames();
+  }
+
+  String blames() {
+    return blames;
+  }
+
+  /** Empty if the check has no model that stands for a real piece. */
+  Optional<Finding> run() {
+    for (Optional<Cast.Change> next; (next = cast.next(counterparts)).isPresent(); ) {
+      Cast.Change change = next.get();
+      if (!change.direct() && !recurred) {
+        break;
+      }
+      var script = new Script(rerun.newWorld(), run.steps, change);
+      var real = new Rerun(change.after().check(), options, crew);
+      switch (new Steering(change, script, run.violation, recurred, real, allowance)
+          .run(crew, options)) {
+        case Steering.Broke(Counterexample found) -> {
+          boolean shorten = !allowance.isTimeUp() && found.violation.kind() != Violation.Kind.PROGRESS;
+          advance(change, real, shorten ? real.shorten(found) : found, true);
+        }
+        case Steering.Followed(List<Step> steps) when change.direct() ->
+            advance(change, real, new Counterexample(run.violation, steps), false);
+        case Steering.Lost lost when change.direct() -> {
+          return Optional.of(lost(change, script, lost));
+        }
+        // A model further down answers to the checks of its own client, and is not blamed here.
+        case Steering.Followed _, Steering.Lost _ -> {
+          return Optional.of(
+              confirmed(
+                  "\nThe %s still stands in beneath: the real %s was not steered along it."
+                      .formatted(change.model(), change.real())));
+        }
+      }
+    }
+    return replacements.isEmpty()
+        ? Optional.empty()
+        : Optional.of(recurred ? confirmed("") : followed());
+  }
+
+  private void advance(Cast.Change change, Rerun real, Counterexample next, boolean broke) {
+    replacements.add("the real " + change.real() + " for the " + change.model());
+    cast = change.after();
+    rerun = real;
+    run = next;
+    recurred = broke;
+  }
+
+  private Finding confirmed(String caveat) {
+    Check check = cast.original();
+    boolean blamedAModel =
+        check.surrounding(check.subject()).composition().parts().stream()
+            .anyMatch(part -> part.model() && part.name().equals(blames));
+    blames = blamedAModel ? run.violation.blames() : blames;
+    String text =
+        "confirmed on real code, in %d steps, with %s:\n  %s%s"
+            .formatted(
+                run.steps.size(), String.join(", and ", replacements), run.violation.headline(), caveat);
+    return new Finding(Finding.Kind.CONFIRMED, text, Optional.of(rerun.write(run)));
+  }
+
+  private Finding followed() {
+    String text =
+        "followed on real code: with %s, every step that the others saw happens as in the trace.\n%s"
+            .formatted(
+                String.join(", and ", replacements),
+                original.kind() == Violation.Kind.PROGRESS
+                    ? "Whether real code is stuck there for good could not be decided."
+                    : "The promise is the model's own or looks inside it, so real code cannot be"
+                        + " tested for it.");
+    return new Finding(Finding.Kind.FOLLOWED, text, Optional.empty());
+  }
+
+  private Finding lost(Cast.Change change, Script script, Steering.Lost lost) {
+    Optional<Script.Source> source = script.sourceAt(lost.cursor());
+    if (source.isEmpty() || !lost.wasThorough()) {
+      String why =
+          lost.wasThorough()
+              ? "the trace has faults or steps that are not possible beside the real " + change.real()
+              : "there was too little time to steer the real " + change.real() + " along the trace";
+      return new Finding(
+          Finding.Kind.UNDECIDED, "not tried on real code to the end: " + why + ".", Optional.empty());
+    }
+    blames = change.model();
+    String how =
+        lost.cursor() == script.cues.size()
+            ? "did all that could be seen of the model, and the promise held. The model's last step was"
+            : "could not follow this step of the model";
+    String text =
+        String.format(
+            Locale.ROOT,
+            "not confirmed on real code, so the %s looks too loose. The real %s %s:\n%s"
+                + "That is after %,d steps of search, and is no proof that it never can. If the"
+                + " model is right to allow this, the fault is with %s.",
+            change.model(),
+            change.real(),
+            how,
+            describe(source.get()),
+            lost.steps(),
+            original.blames());
+    return new Finding(Finding.Kind.TOO_LOOSE, text, Optional.empty());
+  }
+
+  /** With its number in the check's own trace, where earlier replacements have left it one. */
+  private String describe(Script.Source source) {
+    Step step = run.steps.get(source.index());
+    long earlier = run.steps.subList(0, source.index()).stream().filter(step::equals).count();
+    return IntStream.range(0, originalSteps.size())
+        .filter(index -> originalSteps.get(index).equals(step))
+        .skip(earlier)
+        .mapToObj(index -> source.entry().text(index + 1))
+        .findFirst()
+        .orElseGet(() -> source.entry().text(0).replaceFirst("0\\.", "  "));
+  }
+}

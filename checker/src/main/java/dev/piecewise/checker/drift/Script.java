@@ -1,0 +1,131 @@
+package dev.piecewise.checker.drift;
+
+import java.util.ArrayList;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Emission;
+import dev.piecewise.checker.step.Envelope;
+import java.util.HashMap;
+import dev.piecewise.checker.step.Input;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.piecewise.checker.step.Reaction;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.world.World;
+/**
+ * A run as it looks from outside one model: what everybody else did, and what they got from the
+ * model. A real piece that takes the model's place may do as it likes between these cues.
+ */
+final class Script {
+  /**
+   * A step of the model.
+   *
+   * @param index its place in the run
+   * @param node where it sent from
+   */
+  record Source(int index, Trace.Entry entry, int node) {}
+
+  /** What must happen next. */
+  sealed interface Cue {}
+
+  /** A step of someone else, or a crash. */
+  record Other(Step step) implements Cue {}
+
+  /** Someone takes a message that the model sent. */
+  record Answer(Step step, Envelope envelope, Source source) implements Cue {}
+
+  /** The run ends with the model sending this. */
+  record LastWord(Envelope envelope, Source source) implements Cue {}
+
+  /** From here on, the real piece may take a message that the model took here. */
+  record Release(Envelope envelope) implements Cue {}
+
+  final List<Cue> cues = new ArrayList<>();
+
+  private final Map<Envelope, Integer> releasedAt = new HashMap<>();
+  private final Map<Envelope, Integer> lastAnsweredAt = new HashMap<>();
+  private final Map<Envelope, Source> sent = new HashMap<>();
+  private Source lastOfModel;
+  private boolean endsInModel;
+
+  /** Runs the steps again in a world that still has the model. */
+  Script(World world, List<Step> steps, Cast.Change change) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      Envelope envelope = envelopeOf(step.input());
+      Ref<?> actor = envelope != null ? envelope.to() : step.input().machine();
+      endsInModel = actor != null && change.isModel(world.wiring().route(actor).part());
+      try {
+        world.take(step);
+      } catch (Counterexample _) {
+        // The last step is expected to end so.
+      }
+      if (endsInModel) {
+        noteModel(index, step, world.lastReaction(), index == steps.size() - 1, change);
+      } else if (sent.containsKey(envelope)) {
+        lastAnsweredAt.put(envelope, cues.size());
+        cues.add(new Answer(step, envelope, sent.get(envelope)));
+      } else {
+        cues.add(new Other(step));
+      }
+    }
+  }
+
+  private void noteModel(int index, Step step, Reaction did, boolean last, Cast.Change change) {
+    Envelope taken = envelopeOf(step.input());
+    if (taken != null && !sent.containsKey(taken)) {
+      releasedAt.putIfAbsent(taken, cues.size());
+      cues.add(new Release(taken));
+    }
+    Trace.Entry entry = Trace.Entry.of(step, did);
+    lastOfModel = new Source(index, entry, -1);
+    List<Emission> emissions = did == null ? List.of() : did.emissions;
+    for (Emission emission : step.cut() == Step.WHOLE ? emissions : emissions.subList(0, step.cut())) {
+      if (emission.envelope() != null) {
+        var source = new Source(index, entry, emission.node());
+        sent.put(emission.envelope(), source);
+        if (last && !change.isModel(emission.target().part())) {
+          lastAnsweredAt.put(emission.envelope(), cues.size());
+          cues.add(new LastWord(emission.envelope(), source));
+        }
+      }
+    }
+  }
+
+  /** The message that an input delivers, or null. */
+  static Envelope envelopeOf(Input input) {
+    return switch (input) {
+      case Input.Deliver(Envelope envelope) -> envelope;
+      case Input.Duplicate(Envelope envelope) -> envelope;
+      default -> null;
+    };
+  }
+
+  /** Whether the model had taken this message before a cue. */
+  boolean isReleased(Envelope envelope, int cursor) {
+    return releasedAt.getOrDefault(envelope, Integer.MAX_VALUE) < cursor;
+  }
+
+  /** Whether this message of the model is needed at a cue or later. */
+  boolean isAwaited(Envelope envelope, int cursor) {
+    return lastAnsweredAt.getOrDefault(envelope, -1) >= cursor;
+  }
+
+  /** Whether the run's last step is one of the model's handlers. */
+  boolean endsInModel() {
+    return endsInModel;
+  }
+
+  /** The model's step that a cue waits for. After the last cue, that is its last step. */
+  Optional<Source> sourceAt(int cursor) {
+    return cursor == cues.size()
+        ? Optional.ofNullable(lastOfModel)
+        : switch (cues.get(cursor)) {
+          case Answer answer -> Optional.of(answer.source);
+          case LastWord word -> Optional.of(word.source);
+          case Other _, Release _ -> Optional.empty();
+        };
+  }
+}

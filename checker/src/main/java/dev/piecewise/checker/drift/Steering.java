@@ -1,0 +1,179 @@
+package dev.piecewise.checker.drift;
+
+import dev.piecewise.checker.step.Allowance;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.GaveUp;
+import java.util.List;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.search.Rerun;
+import java.util.SplittableRandom;
+import dev.piecewise.checker.step.Step;
+import java.util.stream.Stream;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.world.World;
+/** Searches for a way to take one real piece along the run that its model took. */
+final class Steering {
+  /** Steering gives up after this many steps in which no attempt got further. */
+  private static final long STEPS_WITHOUT_GAIN = 4_000_000;
+
+  /** With fewer than this, it has too little to say against a model. */
+  private static final long STEPS_TO_BE_HEARD = STEPS_WITHOUT_GAIN / 10;
+
+  /** A thread forgets its places after this many attempts in vain, in case all are doomed. */
+  private static final int ATTEMPTS_BEFORE_A_FRESH_START = 1_500;
+
+  private static final int CALM_STEPS = 2_000;
+  private static final int MOST_STATES_WHEN_STUCK = 5_000;
+
+  /** How it ended. */
+  sealed interface Outcome {}
+
+  /** Real code breaks a promise. */
+  record Broke(Counterexample found) implements Outcome {}
+
+  /** It followed every cue, but the promise cannot be tested without the model. */
+  record Followed(List<Step> steps) implements Outcome {}
+
+  /**
+   * No attempt got past a cue.
+   *
+   * @param steps how many were spent on it
+   */
+  record Lost(int cursor, long steps) implements Outcome {
+    boolean wasThorough() {
+      return steps >= STEPS_TO_BE_HEARD;
+    }
+  }
+
+  private final Cast.Change change;
+  private final Script script;
+  private final Violation violation;
+  private final boolean untestable;
+  private final Rerun rerun;
+  private final Allowance allowance;
+  private final AtomicLong stepsWithoutGain = new AtomicLong();
+  private final AtomicInteger furthest = new AtomicInteger();
+  private volatile Broke broke;
+  private volatile Followed followed;
+
+  /**
+   * @param recurred whether the violation ends the run that the script was made from
+   */
+  Steering(
+      Cast.Change change,
+      Script script,
+      Violation violation,
+      boolean recurred,
+      Rerun rerun,
+      Allowance allowance) {
+    this.change = change;
+    this.script = script;
+    this.violation = violation;
+    this.rerun = rerun;
+    this.allowance = allowance;
+    untestable =
+        switch (violation.kind()) {
+          case PROGRESS -> false;
+          case ASSERTION, EXCEPTION -> !recurred || script.endsInModel();
+          default -> !recurred;
+        };
+  }
+
+  Outcome run(Crew crew, Options options) {
+    crew.together(options.threads(), thread -> steer(new SplittableRandom(31 * options.seed() + thread)));
+    return broke != null
+        ? broke
+        : followed != null ? followed : new Lost(furthest.get(), stepsWithoutGain.get());
+  }
+
+  /** Once the script has been followed, it looks a little longer for harm that can be shown. */
+  private boolean isOver() {
+    return broke != null
+        || allowance.isTimeUp()
+        || stepsWithoutGain.get() > (followed == null ? STEPS_WITHOUT_GAIN : STEPS_TO_BE_HEARD / 4);
+  }
+
+  private void steer(SplittableRandom random) {
+    while (!isOver()) {
+      var places = new Places(random);
+      for (int inVain = 0; inVain < ATTEMPTS_BEFORE_A_FRESH_START && !isOver(); inVain++) {
+        int before = places.furthest();
+        attempt(places, random);
+        inVain = places.furthest() > before ? 0 : inVain;
+        if (furthest.getAndAccumulate(places.furthest(), Math::max) < places.furthest()) {
+          stepsWithoutGain.set(0);
+        }
+      }
+    }
+  }
+
+  private void attempt(Places places, SplittableRandom random) {
+    var tactics = new Tactics(random);
+    World world = rerun.newWorld();
+    var attempt = new Attempt(world, script, change, tactics, random);
+    try {
+      boolean exact = attempt.follow(places.pick(tactics.loose), places);
+      if (exact) {
+        judge(world, attempt);
+      }
+      if (exact || tactics.loose) {
+        attempt.wander(tactics.patience / 4, false);
+        attempt.wander(tactics.patience / 4, true);
+      }
+    } catch (Counterexample found) {
+      if (counts(found.violation)) {
+        broke = new Broke(found);
+      }
+    } catch (GaveUp | Found _) {
+      // The judge of a refinement could not follow, or a predicate threw. Others may fare better.
+    }
+    stepsWithoutGain.addAndGet(1L + world.history().length());
+  }
+
+  /** Every cue has been followed, and nothing has gone wrong yet. */
+  private void judge(World world, Attempt attempt) {
+    Cast cast = change.after();
+    var run = new Followed(world.history().steps());
+    if (untestable || isBlind(cast.original().invariants(), world, cast.unseen())) {
+      followed = run;
+    } else if (isBlind(cast.original().finishes(), world, cast.gone())) {
+      followed = run;
+    } else if (violation.kind() == Violation.Kind.PROGRESS && followed == null) {
+      Condition done = named(world.wiring().check.finishes()).findFirst().orElseThrow();
+      if (!attempt.finishes(done, CALM_STEPS)) {
+        followed = run;
+        World again = rerun.newWorld();
+        run.steps.forEach(again::take);
+        rerun.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
+      }
+    }
+  }
+
+  private boolean isBlind(List<Condition> conditions, World world, List<Class<?>> models) {
+    return named(conditions).anyMatch(each -> Portrayed.test(each, world, models).isEmpty());
+  }
+
+  private Stream<Condition> named(List<Condition> conditions) {
+    return conditions.stream().filter(each -> each.name().equals(violation.promise()));
+  }
+
+  /**
+   * Without the check's own model, any broken promise shows that the fault was not the model's.
+   * Beneath it only the same one counts, as the check's faults may be more than is survived there.
+   */
+  private boolean counts(Violation found) {
+    boolean same =
+        found.kind() == violation.kind()
+            && (found.kind() == Violation.Kind.REFINEMENT
+                || found.promise().equals(violation.promise()));
+    return same
+        || (change.direct()
+            && found.kind() != Violation.Kind.COMPOSITION
+            && !found.blames().equals("the check"));
+  }
+}

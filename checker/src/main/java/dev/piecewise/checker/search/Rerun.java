@@ -1,0 +1,59 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.Input;
+import java.util.List;
+import java.util.Optional;
+import dev.piecewise.checker.Options;
+import java.nio.file.Path;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.world.World;
+/** Worlds and trace files of a check, for those who look into a violation after the search. */
+public final class Rerun {
+  private final Session session;
+
+  public Rerun(Check check, Options options, Crew crew) {
+    session = new Session(check, options, crew);
+  }
+
+  public World newWorld() {
+    return session.newWorld(false);
+  }
+
+  /** The steps that a trace names, for as long as they are possible. */
+  public List<Step> stepsOf(Trace trace) {
+    World world = newWorld();
+    try {
+      for (Trace.Entry entry : trace.entries()) {
+        Optional<Input> input = entry.among(world.possible());
+        if (input.isEmpty()) {
+          break;
+        }
+        world.take(new Step(input.get(), entry.choices(), entry.cut()));
+      }
+      return world.history().steps();
+    } catch (Counterexample last) {
+      return last.steps;
+    }
+  }
+
+  /** See {@link Stuck#requireWayOut}. */
+  public void requireWayOut(World world, Condition done, int mostStates) {
+    Stuck.requireWayOut(world, done, mostStates);
+  }
+
+  /** Leaves out the steps that a violation does not need. */
+  public Counterexample shorten(Counterexample found) {
+    return new Shrinker(session, found).shrink();
+  }
+
+  /** Writes a trace, however little time is left. */
+  public Path write(Counterexample found) {
+    session.allowance.liftTimeLimit();
+    return Evidence.write(session, found.violation, found.steps);
+  }
+}
