@@ -1,19 +1,21 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.machine.Ref;
 import java.util.function.Function;
 import java.util.List;
+import java.util.function.BiFunction;
 import dev.piecewise.checker.module.Lists;
 import java.util.function.Predicate;
 /**
  * How to build the real piece that a model stands for, at whatever size a check gave the model.
  * With it, a violation that was found against the model can be tried on real code. Immutable.
  *
- * @param real gets the model as it is before its first step. The piece that it returns may rest on
+ * @param real gets the model as it is before its first step, and its addresses. The piece that it returns may rest on
  *     further models
  * @param damageGuards what the real piece assumes about damaged disks, and the model does not
  */
 public record Counterpart(
-    Class<?> model, Function<Object, Piece> real, List<Condition> damageGuards) {
+    Class<?> model, BiFunction<Object, List<Ref<?>>, Piece> real, List<Condition> damageGuards) {
   /**
    * A monitor of the real piece that can say what its model would hold now. Invariants that look
    * inside the model get this instead, and so can be tested on real code.
@@ -23,7 +25,12 @@ public record Counterpart(
   }
 
   public static <M> Counterpart of(Class<M> model, Function<M, Piece> real) {
-    return new Counterpart(model, each -> real.apply(model.cast(each)), List.of());
+    return at(model, (each, _) -> real.apply(each));
+  }
+
+  /** For a model that does not know its own addresses. */
+  public static <M> Counterpart at(Class<M> model, BiFunction<M, List<Ref<?>>, Piece> real) {
+    return new Counterpart(model, (each, where) -> real.apply(model.cast(each), where), List.of());
   }
 
   /** See {@link Check#damageOnlyWhen}. */

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drift;
 
+import java.util.TreeSet;
 import dev.piecewise.checker.Condition;
 import java.util.ArrayList;
 import dev.piecewise.checker.step.Choices;
@@ -27,6 +28,8 @@ final class Attempt {
   private final SplittableRandom random;
   private final boolean lossy;
   private final List<Ready> ready = new ArrayList<>();
+  private final TreeSet<Integer> ahead = new TreeSet<>();
+  private Places places;
   private int cursor;
   private int slips;
   private int strays;
@@ -42,15 +45,17 @@ final class Attempt {
   }
 
   /** Goes on from a place, noting new ones, and says whether every cue was followed exactly. */
-  boolean follow(Places.Place start, Places places) {
+  boolean follow(Places.Place start, Places known) {
     start.history().steps().forEach(world::take);
+    places = known;
+    ahead.addAll(start.ahead());
     cursor = start.cursor();
     slips = start.slips();
     strays = start.strays();
     while (cursor < script.cues.size()) {
       Script.Cue cue = script.cues.get(cursor);
       // A crash ends what the real piece has in hand, which the model may have finished unseen.
-      boolean crash = cue instanceof Script.Other(Step it) && it.input() instanceof Input.CrashNode;
+      boolean crash = cue instanceof Script.Other(Step it, _) && it.input() instanceof Input.CrashNode;
       if (world.dyingNode().isEmpty() && random.nextDouble() < (crash ? 0.5 : tactics.lingering)) {
         wander((int) tactics.between(1, crash ? 100 : 30), false);
       }
@@ -60,15 +65,21 @@ final class Attempt {
         }
         slips = Math.max(1, slips) + 1;
       }
-      places.add(new Places.Place(world.history(), ++cursor, slips, strays));
+      ahead.remove(cursor++);
+      notePlace();
     }
     return slips == 0;
   }
 
+  private void notePlace() {
+    places.add(new Places.Place(world.history(), cursor, slips, strays, List.copyOf(ahead)));
+  }
+
   /** Lets the real piece, or everybody, take some steps at random. */
   void wander(int steps, boolean everybody) {
+    int wanted = laterSender();
     int taken = 0;
-    while (taken < steps && world.dyingNode().isEmpty() && move(NO_NODE, everybody)) {
+    while (taken < steps && world.dyingNode().isEmpty() && move(wanted, everybody)) {
       taken++;
     }
   }
@@ -101,28 +112,46 @@ final class Attempt {
   private boolean await(Script.Cue cue) {
     return switch (cue) {
       case Script.Release _ -> true;
-      case Script.Other(Step step) -> takeOther(step);
-      case Script.Answer(Step step, Envelope envelope, Script.Source source) ->
-          awaitMessage(envelope, source.node(), step);
+      case Script.Other(Step step, List<Envelope> sends) -> takeOther(step) && (step.input() instanceof Input.Lose || sent(sends));
+      case Script.Answer(Step step, List<Envelope> sends, Envelope envelope, Script.Source source) ->
+          awaitMessage(envelope, source.node(), step) && sent(sends);
       case Script.LastWord(Envelope envelope, Script.Source source) ->
           awaitMessage(envelope, source.node(), null);
     };
   }
 
+  /** A step may do something else than it did, if stray messages came before it. */
+  private boolean sent(List<Envelope> expected) {
+    boolean same = Script.sendsOf(world).equals(expected);
+    slips = same ? slips : Math.max(1, slips);
+    return same || tactics.loose;
+  }
+
   /** The step is null if the message need only be sent. */
   private boolean awaitMessage(Envelope envelope, int from, Step step) {
     int fussy = tactics.loose ? random.nextInt(tactics.patience) / 4 : Integer.MAX_VALUE;
+    int wanted = random.nextInt(4) == 0 ? laterSender() : from;
     for (int waited = 0; ; waited++) {
-      if (world.inFlightInOrder().contains(envelope)) {
+      if (waited == 0 ? world.inFlightInOrder().contains(envelope) : justSent(envelope)) {
         return step == null || deliver(envelope, step);
       }
       boolean over = waited == tactics.patience;
-      if (step != null && waited >= fussy && deliverAlike(envelope, step)) {
+      if (step != null && waited >= fussy && waited % 4 == 0 && deliverAlike(envelope, step)) {
         return true;
-      } else if (over || !move(from, false)) {
+      } else if (over || !move(wanted, false)) {
         return step != null && tactics.loose && deliverAlike(envelope, step);
       }
     }
+  }
+
+  /** The node of one of the model's later steps. */
+  private int laterSender() {
+    int cue = random.nextInt(cursor, script.cues.size() + 1);
+    return script.sourceAt(cue).map(Script.Source::node).orElse(NO_NODE);
+  }
+
+  private boolean justSent(Envelope envelope) {
+    return world.lastReaction().emissions.stream().anyMatch(it -> envelope.equals(it.envelope()));
   }
 
   private boolean takeOther(Step step) {
@@ -133,11 +162,8 @@ final class Attempt {
           : tactics.loose && deliverAlike(envelope, step);
     } else if (step.input() instanceof Input.CrashNode crash) {
       return crash(crash, step);
-    } else if (world.possible().contains(step.input())) {
-      world.take(step);
-      return true;
     }
-    return step.input() instanceof Input.Lose;
+    return takeIfPossible(step) || step.input() instanceof Input.Lose;
   }
 
   /** A crash's choices are for all the machines of the node, and there are other ones now. */
@@ -219,7 +245,9 @@ final class Attempt {
         copy ? new Input.Duplicate(chosen.envelope()) : chosen.input,
         Choices.random(random),
         Step.WHOLE);
-    world.lastReaction().emissions.forEach(emission -> strays += isStray(emission) ? 1 : 0);
+    if (!everybody) {
+      world.lastReaction().emissions.forEach(this::noteSent);
+    }
     return true;
   }
 
@@ -228,16 +256,25 @@ final class Attempt {
     if (!change.isReal(step.target.part())) {
       return 0;
     }
-    return change.isReal(step.sender) || script.isReleased(step.envelope(), cursor)
-        ? 1
+    if (change.isReal(step.sender)) {
+      return 1;
+    }
+    return script.isReleased(step.envelope(), cursor)
+        ? tactics.weightOfReleased(step.envelope())
         : tactics.early;
   }
 
-  private boolean isStray(Emission emission) {
+  /** A message that comes early is worth keeping: it may be too late for it once it is due. */
+  private void noteSent(Emission emission) {
     Envelope envelope = emission.envelope();
-    return envelope != null
-        && !envelope.isRemote()
-        && !change.isReal(emission.target().part())
-        && !script.isAwaited(envelope, cursor);
+    if (envelope == null || change.isReal(emission.target().part())) {
+      return;
+    }
+    int due = script.lastCueOf(envelope);
+    if (due > cursor && ahead.add(due)) {
+      notePlace();
+    } else if (due < cursor && !envelope.isRemote()) {
+      strays++;
+    }
   }
 }

@@ -120,9 +120,16 @@ record Cast(
 
   /** The original's promises and assumptions, without its bounds and goals. */
   Check check() {
-    if (replaced == 0) {
-      return original;
+    Check check = safety();
+    // A portrait shows what a model holds, and not what it has yet to do.
+    for (Condition each : original.finishes()) {
+      check = check.finishes(each.name(), view -> Portrayed.test(each, view, gone).orElse(true));
     }
+    return check;
+  }
+
+  /** The same without progress. */
+  Check safety() {
     Check check =
         Check.named(original.name() + SUFFIX + replaced)
             .of(subject)
@@ -136,10 +143,6 @@ record Cast(
     for (Condition each : Lists.concat(original.damageGuards(), damageGuards)) {
       check =
           check.damageOnlyWhen(each.name(), view -> Portrayed.test(each, view, unseen).orElse(true));
-    }
-    // A portrait shows what a model holds, and not what it has yet to do.
-    for (Condition each : original.finishes()) {
-      check = check.finishes(each.name(), view -> Portrayed.test(each, view, gone).orElse(true));
     }
     return check;
   }

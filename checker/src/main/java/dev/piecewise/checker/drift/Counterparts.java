@@ -36,8 +36,8 @@ final class Counterparts {
     for (Object model : part.links().isEmpty() ? machinesOf(part) : List.of()) {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
-          return Optional.of(
-              new Match(index, index + 1, each.real().apply(model), each.damageGuards()));
+          Piece real = each.real().apply(model, part.addresses().toList());
+          return Optional.of(new Match(index, index + 1, real, each.damageGuards()));
         }
       }
     }

@@ -36,6 +36,9 @@ public final class Drift {
           Violation.Kind.PROGRESS,
           Violation.Kind.EXCEPTION);
 
+  private static final Pattern CAST_NAME =
+      Pattern.compile("(.*)" + Pattern.quote(Cast.SUFFIX) + "(\\d{1,4})");
+
   private final Counterparts counterparts;
 
   /** The suites say which real piece each model stands for. */
@@ -82,17 +85,14 @@ public final class Drift {
     return new Diagnosis(puttingBack.blames(), ownModel, neighbours);
   }
 
-  /**
-   * Finds a check by the name in a trace, which may be that of one with real pieces put back.
-   *
-   * @param declared finds the checks that suites list
-   */
-  public Optional<Check> find(String name, Function<String, Optional<Check>> declared) {
-    Matcher derived = Pattern.compile("(.*)" + Pattern.quote(Cast.SUFFIX) + "(\\d{1,4})").matcher(name);
+  /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */
+  public static Optional<Check> find(String name, List<? extends Suite> suites) {
+    Matcher derived = CAST_NAME.matcher(name);
     if (!derived.matches()) {
-      return declared.apply(name);
+      return suites.stream().flatMap(suite -> suite.find(name).stream()).findFirst();
     }
-    Optional<Cast> cast = declared.apply(derived.group(1)).map(Cast::of);
+    var counterparts = new Counterparts(suites);
+    Optional<Cast> cast = find(derived.group(1), suites).map(Cast::of);
     for (int count = Integer.parseInt(derived.group(2)); count > 0; count--) {
       cast = cast.flatMap(each -> each.next(counterparts)).map(Cast.Change::after);
     }

@@ -1,5 +1,7 @@
 package dev.piecewise.checker.drift;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import dev.piecewise.checker.world.History;
 import java.util.List;
@@ -21,17 +23,33 @@ final class Places {
    * @param slips 0 if every cue so far was followed exactly; 1 if some only by a message like the
    *     awaited one; and one more for each that was left out
    * @param strays how many messages the real piece put on local links that the model did not
+   * @param ahead the later cues whose messages it has sent already
    */
-  record Place(History history, int cursor, int slips, int strays) {
-    static final Place START = new Place(History.EMPTY, 0, 0, 0);
+  record Place(History history, int cursor, int slips, int strays, List<Integer> ahead) {
+    static final Place START = new Place(History.EMPTY, 0, 0, 0, List.of());
 
     private int cost() {
       return 50 * strays + history.length();
     }
   }
 
+  /** The ways to one cue, kept apart by what they have ready for later ones. */
+  private static final class Ways {
+    final Map<List<Integer>, List<Place>> byAhead = new HashMap<>();
+    final List<List<Place>> groups = new ArrayList<>();
+
+    List<Place> like(Place place) {
+      return byAhead.computeIfAbsent(
+          place.ahead,
+          _ -> {
+            groups.add(new ArrayList<>());
+            return groups.getLast();
+          });
+    }
+  }
+
   /** By slips, and then by cue. */
-  private final List<TreeMap<Integer, List<Place>>> tiers = new ArrayList<>();
+  private final List<TreeMap<Integer, Ways>> tiers = new ArrayList<>();
 
   private final SplittableRandom random;
 
@@ -52,7 +70,7 @@ final class Places {
     if (place.slips > MOST_SLIPS) {
       return;
     }
-    List<Place> ways = tiers.get(place.slips).computeIfAbsent(place.cursor, _ -> new ArrayList<>());
+    List<Place> ways = tiers.get(place.slips).computeIfAbsent(place.cursor, _ -> new Ways()).like(place);
     if (ways.size() < WAYS_TO_A_CUE) {
       ways.add(place);
       return;
@@ -65,12 +83,14 @@ final class Places {
   }
 
   Place pick(boolean loose) {
-    TreeMap<Integer, List<Place>> tier = tiers.get(loose ? random.nextInt(tiers.size()) : 0);
+    TreeMap<Integer, Ways> tier = tiers.get(loose ? random.nextInt(tiers.size()) : 0);
     tier = tier.isEmpty() ? tiers.getFirst() : tier;
     int back = (int) Math.pow(tier.lastKey() + 2, random.nextDouble()) - 1;
     var entry = tier.floorEntry(tier.lastKey() - back);
-    return entry == null
-        ? Place.START
-        : entry.getValue().get(random.nextInt(entry.getValue().size()));
+    return entry == null ? Place.START : anyOf(anyOf(entry.getValue().groups));
+  }
+
+  private <T> T anyOf(List<T> list) {
+    return list.get(random.nextInt(list.size()));
   }
 }

@@ -62,8 +62,7 @@ final class PuttingBack {
       }
       var script = new Script(rerun.newWorld(), run.steps, change);
       var real = new Rerun(change.after().check(), options, crew);
-      switch (new Steering(change, script, run.violation, recurred, real, allowance)
-          .run(crew, options)) {
+      switch (new Steering(change, script, run.violation, recurred, real, inTimeLeft()).run(crew)) {
         case Steering.Broke(Counterexample found) -> {
           boolean shorten = !allowance.isTimeUp() && found.violation.kind() != Violation.Kind.PROGRESS;
           advance(change, real, shorten ? real.shorten(found) : found, true);
@@ -85,6 +84,10 @@ final class PuttingBack {
     return replacements.isEmpty()
         ? Optional.empty()
         : Optional.of(recurred ? confirmed("") : followed());
+  }
+
+  private Options inTimeLeft() {
+    return options.time(options.time().minusMillis((long) (1000 * allowance.elapsedSeconds())));
   }
 
   private void advance(Cast.Change change, Rerun real, Counterexample next, boolean broke) {

@@ -30,11 +30,11 @@ final class Script {
   /** What must happen next. */
   sealed interface Cue {}
 
-  /** A step of someone else, or a crash. */
-  record Other(Step step) implements Cue {}
+  /** A step of someone else, or a crash, with what it sent. */
+  record Other(Step step, List<Envelope> sends) implements Cue {}
 
   /** Someone takes a message that the model sent. */
-  record Answer(Step step, Envelope envelope, Source source) implements Cue {}
+  record Answer(Step step, List<Envelope> sends, Envelope envelope, Source source) implements Cue {}
 
   /** The run ends with the model sending this. */
   record LastWord(Envelope envelope, Source source) implements Cue {}
@@ -66,9 +66,9 @@ final class Script {
         noteModel(index, step, world.lastReaction(), index == steps.size() - 1, change);
       } else if (sent.containsKey(envelope)) {
         lastAnsweredAt.put(envelope, cues.size());
-        cues.add(new Answer(step, envelope, sent.get(envelope)));
+        cues.add(new Answer(step, sendsOf(world), envelope, sent.get(envelope)));
       } else {
-        cues.add(new Other(step));
+        cues.add(new Other(step, sendsOf(world)));
       }
     }
   }
@@ -94,6 +94,13 @@ final class Script {
     }
   }
 
+  /** What the last step sent. */
+  static List<Envelope> sendsOf(World world) {
+    return world.lastReaction() == null
+        ? List.of()
+        : world.lastReaction().emissions.stream().map(Emission::envelope).toList();
+  }
+
   /** The message that an input delivers, or null. */
   static Envelope envelopeOf(Input input) {
     return switch (input) {
@@ -110,7 +117,12 @@ final class Script {
 
   /** Whether this message of the model is needed at a cue or later. */
   boolean isAwaited(Envelope envelope, int cursor) {
-    return lastAnsweredAt.getOrDefault(envelope, -1) >= cursor;
+    return lastCueOf(envelope) >= cursor;
+  }
+
+  /** The last cue that needs this message of the model, or -1. */
+  int lastCueOf(Envelope envelope) {
+    return lastAnsweredAt.getOrDefault(envelope, -1);
   }
 
   /** Whether the run's last step is one of the model's handlers. */
@@ -118,14 +130,16 @@ final class Script {
     return endsInModel;
   }
 
-  /** The model's step that a cue waits for. After the last cue, that is its last step. */
+  /** The model's step that a cue waits for, or else its last one that anybody has heard of. */
   Optional<Source> sourceAt(int cursor) {
-    return cursor == cues.size()
-        ? Optional.ofNullable(lastOfModel)
-        : switch (cues.get(cursor)) {
-          case Answer answer -> Optional.of(answer.source);
-          case LastWord word -> Optional.of(word.source);
-          case Other _, Release _ -> Optional.empty();
-        };
+    if (cursor == cues.size()) {
+      return Optional.ofNullable(lastOfModel);
+    }
+    return switch (cues.get(cursor)) {
+      case Answer answer -> Optional.of(answer.source);
+      case LastWord word -> Optional.of(word.source);
+      case Other(Step step, _) when step.input() instanceof Input.CrashNode -> Optional.empty();
+      case Other _, Release _ -> cursor == 0 ? Optional.empty() : sourceAt(cursor - 1);
+    };
   }
 }

@@ -1,5 +1,11 @@
 package dev.piecewise.checker.drift;
 
+import dev.piecewise.checker.Bounds;
+import java.time.Duration;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.step.Allowance;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +33,8 @@ final class Steering {
   /** A thread forgets its places after this many attempts in vain, in case all are doomed. */
   private static final int ATTEMPTS_BEFORE_A_FRESH_START = 1_500;
 
+  private static final int FREE_RUNS = 10_000;
+  private static final int FREE_STEPS_EACH = 600;
   private static final int CALM_STEPS = 2_000;
   private static final int MOST_STATES_WHEN_STUCK = 5_000;
 
@@ -55,6 +63,7 @@ final class Steering {
   private final Violation violation;
   private final boolean untestable;
   private final Rerun rerun;
+  private final Options options;
   private final Allowance allowance;
   private final AtomicLong stepsWithoutGain = new AtomicLong();
   private final AtomicInteger furthest = new AtomicInteger();
@@ -70,12 +79,13 @@ final class Steering {
       Violation violation,
       boolean recurred,
       Rerun rerun,
-      Allowance allowance) {
+      Options options) {
     this.change = change;
     this.script = script;
     this.violation = violation;
     this.rerun = rerun;
-    this.allowance = allowance;
+    this.options = options;
+    allowance = new Allowance(options.time(options.time().multipliedBy(2).dividedBy(3)));
     untestable =
         switch (violation.kind()) {
           case PROGRESS -> false;
@@ -84,11 +94,36 @@ final class Steering {
         };
   }
 
-  Outcome run(Crew crew, Options options) {
+  Outcome run(Crew crew) {
     crew.together(options.threads(), thread -> steer(new SplittableRandom(31 * options.seed() + thread)));
+    if (broke == null && followed == null && change.direct()) {
+      searchFreely();
+    }
     return broke != null
         ? broke
         : followed != null ? followed : new Lost(furthest.get(), stepsWithoutGain.get());
+  }
+
+  /**
+   * A shortened trace is often an extreme one. Real code that cannot follow it may still get to the
+   * same end by a longer way, which the ordinary search finds sooner than steering does.
+   */
+  private void searchFreely() {
+    Bounds bounds = change.after().original().search().bounds();
+    for (Limit limit : List.of(Limit.TIMERS, Limit.MISHAPS, Limit.IN_FLIGHT, Limit.QUEUED)) {
+      bounds = bounds.with(limit, Bounds.UNLIMITED);
+    }
+    Duration spent = Duration.ofMillis((long) (1000 * allowance.elapsedSeconds()));
+    Result result =
+        change
+            .after()
+            .safety()
+            .search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH))
+            .run(options.time(spent.dividedBy(2)).progress(_ -> {}));
+    if (result.violation().filter(this::counts).isPresent() && result.trace().isPresent()) {
+      List<Step> steps = rerun.stepsOf(TraceFile.read(result.trace().get()));
+      broke = new Broke(new Counterexample(result.violation().get(), steps));
+    }
   }
 
   /** Once the script has been followed, it looks a little longer for harm that can be shown. */

@@ -31,6 +31,8 @@ final class Tactics {
   private final double mishaps;
   private final double focus;
   private final double changeChance;
+  private final double lateShare;
+  private final long lateSalt;
   private long salt;
   private double slowNodes;
   private double slowLinks;
@@ -48,6 +50,8 @@ final class Tactics {
     mishaps = between(0.001, 0.3);
     focus = between(1, 100);
     changeChance = between(0.003, 0.1);
+    lateShare = random.nextInt(4) == 0 ? 0.4 : 0;
+    lateSalt = random.nextLong();
     drawWhatIsSlow();
   }
 
@@ -99,6 +103,14 @@ final class Tactics {
                     || isAmong(slowLinks, 1_000L * step.fromNode + node + 500_000)))
             || (slowKinds > 0 && isAmong(slowKinds, kindOf(step)));
     return slow ? weight * HELD_BACK : weight;
+  }
+
+  /** The weight of a message that the model had taken. The real piece may be slow to take it. */
+  double weightOfReleased(Envelope envelope) {
+    return lateShare > 0
+            && new SplittableRandom(lateSalt + envelope.to().hashCode()).nextDouble() < lateShare
+        ? HELD_BACK / local
+        : 1;
   }
 
   private boolean isAmong(double share, long thing) {

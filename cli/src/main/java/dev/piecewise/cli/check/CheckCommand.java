@@ -110,6 +110,8 @@ public final class CheckCommand implements Callable<Integer> {
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
     List<Result> results = runAll(selected);
+    var diagnoses = new Diagnoses();
+    diagnoses.make(results, _ -> Options.standard().threads(threads).seed(seed).traces(traces), Duration.ofSeconds(60), this::say);
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
@@ -123,7 +125,11 @@ public final class CheckCommand implements Callable<Integer> {
         .totalCpuDuration()
         .ifPresent(cpu -> document.put("cpu_seconds", cpu.toMillis() / 1e3));
     ArrayNode checks = document.putArray("checks");
-    results.forEach(result -> describe(result, checks.addObject()));
+    for (Result result : results) {
+      ObjectNode entry = checks.addObject();
+      describe(result, entry);
+      diagnoses.describe(result, entry);
+    }
     if (code == Exit.HELD) {
       arguments.forEach(document.putArray("plans")::add);
       arguments.forEach(argument -> say("\n" + argument));
@@ -188,7 +194,7 @@ public final class CheckCommand implements Callable<Integer> {
     (json ? System.err : System.out).println(text);
   }
 
-  private static String word(Enum<?> constant) {
+  static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

@@ -1,5 +1,8 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.drift.Drift;
+import java.util.List;
+import java.util.stream.Stream;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
@@ -39,9 +42,8 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private static Check checkOf(Trace trace) {
-    return suiteOf(trace)
-        .flatMap(suite -> suite.find(trace.check()))
-        .or(() -> new Catalogue(Suite.all()).find(trace.check()).map(Catalogue.Entry::check))
+    List<Suite> suites = Stream.concat(suiteOf(trace).stream(), Suite.all().stream()).toList();
+    return Drift.find(trace.check(), suites)
         .orElseThrow(
             () ->
                 new Exit(

@@ -1,5 +1,7 @@
 package dev.piecewise.store.coordinator.checks;
 
+import dev.piecewise.checker.Counterpart;
+import dev.piecewise.store.contracts.store.model.StoreModel;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Search;
@@ -21,6 +23,11 @@ public final class CoordinatorChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(exhaustive(), deep(), lengthy()).flatMap(List::stream).toList();
+  }
+
+  @Override
+  public List<Counterpart> counterparts() {
+    return List.of(Counterpart.at(StoreModel.class, Coordinators::standingFor));
   }
 
   private static List<Check> exhaustive() {

@@ -1,5 +1,8 @@
 package dev.piecewise.store.coordinator.checks;
 
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.model.StoreModel;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -36,5 +39,13 @@ public final class Coordinators {
         .bind(
             _ -> new Coordinator(map, settings), Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER)
         .start(addresses.toArray(Ref<?>[]::new));
+  }
+
+  /** What a model stands for: coordinators on models of two shards, with the same keys. */
+  static Piece standingFor(StoreModel model, List<Ref<?>> addresses) {
+    ShardMap map = ShardMap.even(List.of(List.of(100, 101, 102), List.of(103, 104, 105)));
+    return real(addresses.stream().map(it -> it.as(Store.COORDINATOR)).toList(), map, HASTY)
+        .and(Shards.models(map, model.cells()))
+        .hide(Shard.REPLICA, Shard.CLIENT, Fellow.SHARD, Store.MAP_READER);
   }
 }

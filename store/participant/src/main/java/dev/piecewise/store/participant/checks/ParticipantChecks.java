@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.checker.Counterpart;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Suite;
 import java.util.List;
@@ -10,5 +12,10 @@ public final class ParticipantChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.concat(ExhaustiveChecks.all().stream(), DeepChecks.all().stream()).toList();
+  }
+
+  @Override
+  public List<Counterpart> counterparts() {
+    return List.of(Counterpart.of(ShardModel.class, Participants::standingFor));
   }
 }

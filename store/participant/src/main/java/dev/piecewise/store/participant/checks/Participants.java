@@ -1,5 +1,8 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -62,5 +65,14 @@ public final class Participants {
       piece = piece.start(Shard.at(node, shard));
     }
     return piece;
+  }
+
+  /** What a model stands for: participants on a model of their table, with the same keys. */
+  static Piece standingFor(ShardModel model) {
+    ShardMap.Owner owner = model.map().rangesOf(model.shard()).getFirst().owner();
+    Contents rows = Contents.of(Participant.rowsOf(model.contents().cells()));
+    return real(model.map(), model.shard(), model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN)
+        .and(Tables.model(owner.name(), owner.nodes(), rows))
+        .hide(Table.REPLICA, Table.CLIENT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication.checks;
 
+import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Suite;
 import java.util.List;
@@ -15,5 +16,10 @@ public final class ReplicationChecks implements Suite {
     return Stream.of(DeepChecks.all(), ExhaustiveChecks.all(), DamageChecks.all())
         .flatMap(List::stream)
         .toList();
+  }
+
+  @Override
+  public List<Counterpart> counterparts() {
+    return List.of(RealLog.COUNTERPART);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.table.checks;
 
+import dev.piecewise.checker.Counterpart;
 import static dev.piecewise.machine.Crash.EMPTY_DISK;
 import static dev.piecewise.machine.Crash.INTACT_DISK;
 import static dev.piecewise.machine.Crash.OLDER_DISK;
@@ -87,6 +88,11 @@ public final class TableChecks implements Suite {
             .faults(FAULTS)
             .reaches("two clients lead", TableChecks::twoClientsLead)
             .search(Search.exhaustive(SMALL.crashes(1))));
+  }
+
+  @Override
+  public List<Counterpart> counterparts() {
+    return List.of(RealTable.COUNTERPART);
   }
 
   private static boolean twoClientsLead(View view) {

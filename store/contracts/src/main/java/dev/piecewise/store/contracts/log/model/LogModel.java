@@ -81,6 +81,17 @@ public final class LogModel implements SharedModel<Log.Request> {
     spares.forEach(node -> replicas.put(node, new ModelReplica(node)));
   }
 
+  /** A log in which these commands have committed, for invariants to look at. */
+  public static LogModel holding(String name, List<Integer> nodes, List<Object> committed) {
+    var log = new LogModel(name, nodes, List.of());
+    log.committed.addAll(committed);
+    return log;
+  }
+
+  public List<Integer> members() {
+    return members;
+  }
+
   public String name() {
     return name;
   }

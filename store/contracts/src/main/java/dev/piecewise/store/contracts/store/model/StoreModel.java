@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.store.model;
 
+import java.util.stream.Collectors;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -62,6 +63,11 @@ public final class StoreModel implements SharedModel<Store.Request> {
     this.store = new SerialStore(opening);
     this.keys = opening.keySet().stream().sorted().sorted(Comparator.comparing(Slots::of)).toList();
     this.forgets = forgets;
+  }
+
+  /** Every key that a sweep can meet, with what it holds now. */
+  public Map<Bytes, Cell> cells() {
+    return keys.stream().collect(Collectors.toUnmodifiableMap(key -> key, store::cell));
   }
 
   /** What a key holds now, for invariants. */

@@ -52,6 +52,10 @@ public final class TableModel implements SharedModel<Table.Request> {
     return name;
   }
 
+  public List<Integer> nodes() {
+    return nodes;
+  }
+
   /** The table with every write that is certain to have committed. */
   public Contents committed() {
     ModelReign newest = newest();

@@ -1,0 +1,64 @@
+package dev.piecewise.cli.check;
+
+import dev.piecewise.checker.Check;
+import java.util.Collections;
+import java.util.function.Consumer;
+import dev.piecewise.checker.drift.Diagnosis;
+import dev.piecewise.checker.drift.Drift;
+import java.time.Duration;
+import dev.piecewise.checker.drift.Finding;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+/** Looks into the checks that failed, once their violations have been told. */
+final class Diagnoses {
+  private final Map<String, Diagnosis> byCheck = new HashMap<>();
+
+  /**
+   * What one does not need of its share of the time goes to the others.
+   *
+   * @param time for all of them together
+   */
+  void make(
+      List<Result> results, Function<Check, Options> options, Duration time, Consumer<String> say) {
+    List<Result> failed = results.stream().filter(it -> it.violation().isPresent()).toList();
+    if (failed.isEmpty()) {
+      return;
+    }
+    var drift = new Drift(Suite.all());
+    long end = System.nanoTime() + time.toNanos();
+    for (Result result : failed) {
+      Duration share = Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
+      Options within =
+          options.apply(result.check()).time(Collections.min(List.of(share, Drift.USUAL_TIME)));
+      Diagnosis diagnosis = drift.diagnose(result, within);
+      byCheck.put(result.check().name(), diagnosis);
+      if (!diagnosis.report().isEmpty()) {
+        say.accept(
+            "\ndiagnosis    %s\n%s  blames: %s"
+                .formatted(result.check().name(), diagnosis.report().indent(2), diagnosis.blames()));
+      }
+    }
+  }
+
+  /** Adds to a check's entry in the JSON, and corrects its {@code blames}. */
+  void describe(Result result, ObjectNode into) {
+    Diagnosis diagnosis = byCheck.get(result.check().name());
+    if (diagnosis != null) {
+      into.put("blames", diagnosis.blames());
+      diagnosis.ownModel().ifPresent(it -> describe(it, into.putObject("own_model")));
+      diagnosis.neighbours().ifPresent(it -> describe(it, into.putObject("neighbours")));
+    }
+  }
+
+  private static void describe(Finding finding, ObjectNode into) {
+    into.put("finding", CheckCommand.word(finding.kind()))
+        .put("text", finding.text())
+        .put("trace", finding.trace().map(file -> file.toAbsolutePath().toString()).orElse(null));
+  }
+}

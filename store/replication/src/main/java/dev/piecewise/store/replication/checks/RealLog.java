@@ -1,0 +1,62 @@
+package dev.piecewise.store.replication.checks;
+
+import java.util.ArrayList;
+import dev.piecewise.checker.Counterpart;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.checker.Event;
+import java.util.List;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.model.LogModel;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.checker.View;
+/** Watches real replicas that were put back for a {@link LogModel}. */
+final class RealLog implements Counterpart.Portrait {
+  static final Counterpart COUNTERPART =
+      Counterpart.of(LogModel.class, RealLog::replicas)
+          .damageOnlyWhen(
+              "the last damaged disk is repaired",
+              view -> view.all(RealLog.class).stream().allMatch(log -> log.isRepaired(view)));
+
+  private final String name;
+  private final List<Integer> nodes;
+  private final List<Object> committed = new ArrayList<>();
+  private int lastDamaged = Log.NOBODY;
+
+  private RealLog(String name, List<Integer> nodes) {
+    this.name = name;
+    this.nodes = nodes;
+  }
+
+  private static Piece replicas(LogModel model) {
+    List<Integer> spares =
+        model.nodes().stream().filter(node -> !model.members().contains(node)).toList();
+    return Replicas.real(model.name(), model.members(), spares, Replicas.TINY)
+        .watchedBy("the log as its model", () -> new RealLog(model.name(), model.nodes()));
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Sent(_, Log.Apply(long position, Object command), _)
+        && position == committed.size() + 1) {
+      committed.add(command);
+    } else if (event instanceof Event.Crashed(int node, Crash crash)
+        && crash.damagesDisk()
+        && nodes.contains(node)) {
+      lastDamaged = node;
+    }
+  }
+
+  @Override
+  public LogModel asModel() {
+    return LogModel.holding(name, nodes, committed);
+  }
+
+  private boolean isRepaired(View view) {
+    if (lastDamaged == Log.NOBODY) {
+      return true;
+    }
+    Replica replica = view.at(Log.REPLICA.at(lastDamaged, name), Replica.class);
+    return replica != null && replica.hasStarted() && replica.status().trusted();
+  }
+}

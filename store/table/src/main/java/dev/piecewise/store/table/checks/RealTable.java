@@ -1,0 +1,92 @@
+package dev.piecewise.store.table.checks;
+
+import dev.piecewise.store.table.Batch;
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.table.Copying;
+import dev.piecewise.checker.Counterpart;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.checker.Event;
+import java.util.List;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.table.StoredTable;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.table.TableReplica;
+import dev.piecewise.store.table.TableSettings;import dev.piecewise.store.contracts.table.model.Contents;
+
+/** Watches real replicas that were put back for a {@link TableModel}. */
+final class RealTable implements Counterpart.Portrait {
+  static final Counterpart COUNTERPART = Counterpart.of(TableModel.class, RealTable::onALogModel);
+
+  /** The model's clients cannot see saves or copies, which would only lengthen the way. */
+  private static final TableSettings SETTINGS = RealTables.tiny(Integer.MAX_VALUE);
+
+  private final String name;
+  private final List<Integer> nodes;
+  private Contents contents;
+  private long position;
+
+  private RealTable(TableModel model) {
+    name = model.name();
+    nodes = model.nodes();
+    contents = model.committed();
+  }
+
+  private static Piece onALogModel(TableModel model) {
+    Contents opening = model.committed();
+    Piece replicas =
+        Piece.real("table")
+            .bind(_ -> new Opened(opening), Table.REPLICA, Log.CLIENT, Copying.PEER);
+    for (int node : model.nodes()) {
+      replicas = replicas.start(Table.REPLICA.at(node, model.name()));
+    }
+    return RealTables.stacked(
+        replicas.watchedBy("the table as its model", () -> new RealTable(model)),
+        Logs.model(model.name(), model.nodes()));
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Delivered(_, Log.Apply(long next, Batch batch))
+        && next == position + 1) {
+      contents = contents.after(batch.changes());
+      position = next;
+    }
+  }
+
+  @Override
+  public TableModel asModel() {
+    return new TableModel(name, nodes, contents);
+  }
+
+  /** A real replica of a table that holds some rows at position 0, even on an emptied disk. */
+  private static final class Opened implements Machine<Object> {
+    private final Contents opening;
+    private final TableReplica replica = new TableReplica(SETTINGS);
+
+    Opened(Contents opening) {
+      this.opening = opening;
+    }
+
+    @Override
+    public void start(Context context) {
+      if (context.disk().get(StoredTable.POSITION_KEY) == null && !opening.rows().isEmpty()) {
+        context.disk().write(opening.rows().stream().map(it -> new Disk.Put(it.key(), it.value())).toList());
+      }
+      replica.start(context);
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      replica.receive(message, context);
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      replica.remind(reminder, context);
+    }
+  }
+}
