@@ -17,11 +17,10 @@ final class Counterparts {
   private final List<Counterpart> declared;
   private final List<Check> refinements;
 
-  Counterparts(List<? extends Suite> suites) {
+  Counterparts(List<? extends Suite> suites, List<Check> checks) {
     declared = suites.stream().flatMap(suite -> suite.counterparts().stream()).toList();
     refinements =
-        suites.stream()
-            .flatMap(suite -> suite.checks().stream())
+        checks.stream()
             .filter(check -> check.model().isPresent() && check.occasion() != Check.Occasion.CONTROL)
             .toList();
   }

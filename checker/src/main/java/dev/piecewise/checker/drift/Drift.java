@@ -3,9 +3,7 @@ package dev.piecewise.checker.drift;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
 import java.time.Duration;
-import java.util.function.Function;
 import dev.piecewise.checker.step.GaveUp;
 import java.util.List;
 import java.util.Objects;
@@ -13,18 +11,16 @@ import java.util.Optional;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.module.Part;
 import java.util.regex.Pattern;
-import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.Result;
 import java.util.Set;
-import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.trace.TraceFile;
-import dev.piecewise.checker.Violation;import java.util.regex.Matcher;
+import dev.piecewise.checker.Violation;
+import java.util.regex.Matcher;
 
 /** Tells whether a violation is the fault of real code, or of a model that has drifted from it. */
 public final class Drift {
-  /** How long a diagnosis may take unless it is told otherwise. Most need far less. */
-  public static final Duration USUAL_TIME = Duration.ofSeconds(20);
+  /** How long a diagnosis may take unless it is told otherwise. Confirming takes far less. */
+  public static final Duration USUAL_TIME = Duration.ofSeconds(30);
 
   /** The other kinds are faults of one handler or of the check, whoever its neighbours are. */
   private static final Set<Violation.Kind> DIAGNOSED =
@@ -36,53 +32,65 @@ public final class Drift {
           Violation.Kind.PROGRESS,
           Violation.Kind.EXCEPTION);
 
+  private static final int MOST_WITNESSES = 10;
   private static final Pattern CAST_NAME =
       Pattern.compile("(.*)" + Pattern.quote(Cast.SUFFIX) + "(\\d{1,4})");
 
+  private final List<Check> checks;
   private final Counterparts counterparts;
 
   /** The suites say which real piece each model stands for. */
   public Drift(List<? extends Suite> suites) {
-    counterparts = new Counterparts(suites);
+    checks = suites.stream().flatMap(suite -> suite.checks().stream()).toList();
+    counterparts = new Counterparts(suites, checks);
   }
 
-  /** Looks into a result that has a violation, for at most the options' time. */
+  /** Looks into a result that has a violation, for about the options' time at most. */
   public Diagnosis diagnose(Result result, Options options) {
     Violation violation = result.violation().orElseThrow();
     Check check = result.check();
+    Optional<Finding> ownModel = Optional.empty();
+    Optional<Finding> neighbours = Optional.empty();
     if (result.trace().isEmpty() || !DIAGNOSED.contains(violation.kind())) {
-      return new Diagnosis(violation.blames(), Optional.empty(), Optional.empty());
+      return new Diagnosis(violation.blames(), ownModel, neighbours);
     }
-    Duration time = Objects.requireNonNullElse(options.time(), USUAL_TIME);
-    try (var crew = new Crew(options)) {
-      return crew.supervise(
-          () -> {
-            List<Step> steps =
-                new Rerun(check, options.time(time), crew).stepsOf(TraceFile.read(result.trace().get()));
-            return diagnose(check, new Counterexample(violation, steps), options.time(time), crew);
-          });
+    try (var budget = new Budget(options, Objects.requireNonNullElse(options.time(), USUAL_TIME))) {
+      if (violation.kind() == Violation.Kind.REFINEMENT) {
+        ownModel = Optional.of(budget.supervise(() -> new Shortest(check, budget.share(0.1)).explain(result)));
+      }
+      // A check of models alone has no real code to clear.
+      if (!check.surrounding(check.subject()).composition().parts().stream().allMatch(Part::model)) {
+        neighbours = budget.supervise(() -> onRealCode(result, budget));
+      }
     } catch (Counterexample | GaveUp | CompositionError e) {
-      String text = "not tried on real code to the end: " + e.getMessage();
-      var undecided = new Finding(Finding.Kind.UNDECIDED, text, Optional.empty());
-      return new Diagnosis(violation.blames(), Optional.empty(), Optional.of(undecided));
+      neighbours = Optional.of(Finding.undecided(e.getMessage(), violation.blames()));
     }
+    return new Diagnosis(
+        neighbours.map(Finding::blames).orElse(violation.blames()), ownModel, neighbours);
   }
 
-  private Diagnosis diagnose(Check check, Counterexample found, Options options, Crew crew) {
-    long start = System.nanoTime();
-    Optional<Finding> ownModel = Optional.empty();
-    if (found.violation.kind() == Violation.Kind.REFINEMENT) {
-      var shortest = new Shortest(check, options.time(options.time().dividedBy(4)), crew);
-      ownModel = Optional.of(shortest.explain(found));
+  private Optional<Finding> onRealCode(Result result, Budget budget) {
+    Optional<Finding> first = new PuttingBack(result, counterparts, budget.share(0.4)).run();
+    if (first.isEmpty() || first.get().kind() != Finding.Kind.TOO_LOOSE) {
+      return first;
     }
-    // A check of models alone has no real code to clear.
-    if (check.surrounding(check.subject()).composition().parts().stream().allMatch(Part::model)) {
-      return new Diagnosis(found.violation.blames(), ownModel, Optional.empty());
+    var witnesses = new Witnesses(result, first.get().blames(), checks);
+    int heard = 0;
+    for (int round = 0; round < MOST_WITNESSES && !budget.isSpent(); round++) {
+      Optional<Result> other =
+          witnesses
+              .next(budget.share(0.05).forScratch())
+              .filter(it -> DIAGNOSED.contains(it.violation().orElseThrow().kind()));
+      Optional<Finding> second =
+          other.flatMap(it -> new PuttingBack(it, counterparts, budget.share(0.1)).run());
+      if (second.isPresent() && second.get().clearsTheModels()) {
+        String note = "That is another failing run, of %s. Real code could not follow the first.";
+        return second.map(it -> it.adding(note.formatted(other.get().check().name())));
+      }
+      heard += second.isPresent() ? 1 : 0;
     }
-    Duration left = options.time().minusNanos(System.nanoTime() - start);
-    var puttingBack = new PuttingBack(check, found, counterparts, options.time(left), crew);
-    Optional<Finding> neighbours = puttingBack.run();
-    return new Diagnosis(puttingBack.blames(), ownModel, neighbours);
+    return Optional.of(
+        first.get().adding("Other failing runs that were tried, and not confirmed: " + heard + "."));
   }
 
   /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */
@@ -91,7 +99,7 @@ public final class Drift {
     if (!derived.matches()) {
       return suites.stream().flatMap(suite -> suite.find(name).stream()).findFirst();
     }
-    var counterparts = new Counterparts(suites);
+    Counterparts counterparts = new Drift(suites).counterparts;
     Optional<Cast> cast = find(derived.group(1), suites).map(Cast::of);
     for (int count = Integer.parseInt(derived.group(2)); count > 0; count--) {
       cast = cast.flatMap(each -> each.next(counterparts)).map(Cast.Change::after);

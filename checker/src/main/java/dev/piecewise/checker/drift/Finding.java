@@ -8,7 +8,7 @@ import java.nio.file.Path;
  * @param text a few lines for people
  * @param trace a run that shows it, and replays
  */
-public record Finding(Kind kind, String text, Optional<Path> trace) {
+public record Finding(Kind kind, String text, String blames, Optional<Path> trace) {
   /** What there is to learn. */
   public enum Kind {
     /** A promise also breaks with real neighbours in the place of the check's models. */
@@ -21,5 +21,17 @@ public record Finding(Kind kind, String text, Optional<Path> trace) {
     UNDECIDED,
     /** A model cannot do what its own piece does: it is too strict, or else the piece is wrong. */
     TOO_STRICT
+  }
+
+  static Finding undecided(String why, String blames) {
+    return new Finding(Kind.UNDECIDED, "not tried on real code to the end: " + why + ".", blames, Optional.empty());
+  }
+
+  boolean clearsTheModels() {
+    return kind == Kind.CONFIRMED || kind == Kind.FOLLOWED;
+  }
+
+  Finding adding(String line) {
+    return new Finding(kind, text + "\n" + line, blames, trace);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drift;
 
+import dev.piecewise.checker.Result;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.step.Counterexample;
@@ -20,9 +21,7 @@ import dev.piecewise.checker.Violation;
  */
 final class PuttingBack {
   private final Counterparts counterparts;
-  private final Options options;
-  private final Crew crew;
-  private final Allowance allowance;
+  private final Budget budget;
   private final Violation original;
   private final List<Step> originalSteps;
   private final Set<String> replacements = new LinkedHashSet<>();
@@ -33,24 +32,16 @@ final class PuttingBack {
   private Rerun rerun;
   private Counterexample run;
   private boolean recurred = true;
-  private String blames;
+  private boolean steered = true;
 
-  PuttingBack(
-      Check check, Counterexample found, Counterparts counterparts, Options options, Crew crew) {
+  PuttingBack(Result failed, Counterparts counterparts, Budget budget) {
     this.counterparts = counterparts;
-    this.options = options;
-    this.crew = crew;
-    allowance = new Allowance(options);
-    original = found.violation;
-    originalSteps = found.steps;
-    cast = Cast.of(check);
-    rerun = new Rerun(check, options, crew);
-    run = found;
-    blames = original.blames();
-  }
-
-  String blames() {
-    return blames;
+    this.budget = budget;
+    cast = Cast.of(failed.check());
+    rerun = budget.rerun(failed.check());
+    run = rerun.runOf(failed);
+    original = run.violation;
+    originalSteps = run.steps;
   }
 
   /** Empty if the check has no model that stands for a real piece. */
@@ -61,10 +52,12 @@ final class PuttingBack {
         break;
       }
       var script = new Script(rerun.newWorld(), run.steps, change);
-      var real = new Rerun(change.after().check(), options, crew);
-      switch (new Steering(change, script, run.violation, recurred, real, inTimeLeft()).run(crew)) {
-        case Steering.Broke(Counterexample found) -> {
-          boolean shorten = !allowance.isTimeUp() && found.violation.kind() != Violation.Kind.PROGRESS;
+      var real = budget.rerun(change.after().check());
+      Budget share = budget.shareOfRest(change.direct() ? 1 : 0.5);
+      switch (new Steering(change, script, run.violation, recurred, real, share).run()) {
+        case Steering.Broke(Counterexample found, boolean alongTheScript) -> {
+          steered &= alongTheScript;
+          boolean shorten = !budget.isSpent() && found.violation.kind() != Violation.Kind.PROGRESS;
           advance(change, real, shorten ? real.shorten(found) : found, true);
         }
         case Steering.Followed(List<Step> steps) when change.direct() ->
@@ -86,10 +79,6 @@ final class PuttingBack {
         : Optional.of(recurred ? confirmed("") : followed());
   }
 
-  private Options inTimeLeft() {
-    return options.time(options.time().minusMillis((long) (1000 * allowance.elapsedSeconds())));
-  }
-
   private void advance(Cast.Change change, Rerun real, Counterexample next, boolean broke) {
     replacements.add("the real " + change.real() + " for the " + change.model());
     cast = change.after();
@@ -102,13 +91,13 @@ final class PuttingBack {
     Check check = cast.original();
     boolean blamedAModel =
         check.surrounding(check.subject()).composition().parts().stream()
-            .anyMatch(part -> part.model() && part.name().equals(blames));
-    blames = blamedAModel ? run.violation.blames() : blames;
+            .anyMatch(part -> part.model() && part.name().equals(original.blames()));
+    String blames = (blamedAModel ? run.violation : original).blames();
     String text =
-        "confirmed on real code, in %d steps, with %s:\n  %s%s"
+        "confirmed on real code, in %d steps%s, with %s:\n  %s%s"
             .formatted(
-                run.steps.size(), String.join(", and ", replacements), run.violation.headline(), caveat);
-    return new Finding(Finding.Kind.CONFIRMED, text, Optional.of(rerun.write(run)));
+                run.steps.size(), steered ? "" : " that a new search found", String.join(", and ", replacements), run.violation.headline(), caveat);
+    return new Finding(Finding.Kind.CONFIRMED, text, blames, Optional.of(rerun.write(run)));
   }
 
   private Finding followed() {
@@ -120,7 +109,7 @@ final class PuttingBack {
                     ? "Whether real code is stuck there for good could not be decided."
                     : "The promise is the model's own or looks inside it, so real code cannot be"
                         + " tested for it.");
-    return new Finding(Finding.Kind.FOLLOWED, text, Optional.empty());
+    return new Finding(Finding.Kind.FOLLOWED, text, original.blames(), Optional.empty());
   }
 
   private Finding lost(Cast.Change change, Script script, Steering.Lost lost) {
@@ -130,10 +119,8 @@ final class PuttingBack {
           lost.wasThorough()
               ? "the trace has faults or steps that are not possible beside the real " + change.real()
               : "there was too little time to steer the real " + change.real() + " along the trace";
-      return new Finding(
-          Finding.Kind.UNDECIDED, "not tried on real code to the end: " + why + ".", Optional.empty());
+      return Finding.undecided(why, original.blames());
     }
-    blames = change.model();
     String how =
         lost.cursor() == script.cues.size()
             ? "did all that could be seen of the model, and the promise held. The model's last step was"
@@ -150,7 +137,7 @@ final class PuttingBack {
             describe(source.get()),
             lost.steps(),
             original.blames());
-    return new Finding(Finding.Kind.TOO_LOOSE, text, Optional.empty());
+    return new Finding(Finding.Kind.TOO_LOOSE, text, change.model(), Optional.empty());
   }
 
   /** With its number in the check's own trace, where earlier replacements have left it one. */

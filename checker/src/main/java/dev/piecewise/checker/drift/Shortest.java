@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drift;
 
+import dev.piecewise.checker.Result;
 import dev.piecewise.checker.step.Allowance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,18 +52,19 @@ final class Shortest {
 
   private final Check check;
   private final Rerun rerun;
-  private final Allowance allowance;
+  private final Budget budget;
 
   /** No visible trace of this many steps or fewer is refused. */
   private int cleared;
 
-  Shortest(Check check, Options options, Crew crew) {
+  Shortest(Check check, Budget budget) {
     this.check = check;
-    rerun = new Rerun(check, options, crew);
-    allowance = new Allowance(options);
+    this.budget = budget;
+    rerun = budget.rerun(check);
   }
 
-  Finding explain(Counterexample found) {
+  Finding explain(Result failed) {
+    Counterexample found = rerun.runOf(failed);
     List<String> visible = visibleSteps(found.steps);
     Optional<Counterexample> shorter = search(visible.size() - 1);
     if (shorter.isPresent()) {
@@ -80,11 +82,11 @@ final class Shortest {
     for (int at = Math.max(0, visible.size() - MOST_STEPS_SHOWN); at < visible.size(); at++) {
       text.add(String.format(Locale.ROOT, "%3d. %s", at + 1, visible.get(at)));
     }
-    text.add(shorter.isPresent() ? violation.detail() : "What it allows at the last step is above.");
+    text.add(violation.detail());
     text.add(
         "Either %s is wrong to do this, or the %s is too strict."
             .formatted(check.subject().name(), model));
-    return new Finding(Finding.Kind.TOO_STRICT, text.toString(), shorter.map(rerun::write));
+    return new Finding(Finding.Kind.TOO_STRICT, text.toString(), violation.blames(), shorter.map(rerun::write));
   }
 
   private Optional<Counterexample> search(int mostVisible) {
@@ -96,7 +98,7 @@ final class Shortest {
     var nextLevel = new ArrayDeque<Reached>();
     for (; cleared < mostVisible; cleared++) {
       while (!level.isEmpty()) {
-        if (seen.size() + level.size() + nextLevel.size() > MOST_STATES || allowance.isTimeUp()) {
+        if (seen.size() + level.size() + nextLevel.size() > MOST_STATES || budget.isSpent()) {
           return Optional.empty();
         }
         Reached reached = level.remove();

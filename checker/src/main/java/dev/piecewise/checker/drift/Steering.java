@@ -42,7 +42,7 @@ final class Steering {
   sealed interface Outcome {}
 
   /** Real code breaks a promise. */
-  record Broke(Counterexample found) implements Outcome {}
+  record Broke(Counterexample found, boolean steered) implements Outcome {}
 
   /** It followed every cue, but the promise cannot be tested without the model. */
   record Followed(List<Step> steps) implements Outcome {}
@@ -63,8 +63,8 @@ final class Steering {
   private final Violation violation;
   private final boolean untestable;
   private final Rerun rerun;
-  private final Options options;
-  private final Allowance allowance;
+  private final Budget budget;
+  private final Budget forSteering;
   private final AtomicLong stepsWithoutGain = new AtomicLong();
   private final AtomicInteger furthest = new AtomicInteger();
   private volatile Broke broke;
@@ -79,13 +79,13 @@ final class Steering {
       Violation violation,
       boolean recurred,
       Rerun rerun,
-      Options options) {
+      Budget budget) {
     this.change = change;
     this.script = script;
     this.violation = violation;
     this.rerun = rerun;
-    this.options = options;
-    allowance = new Allowance(options.time(options.time().multipliedBy(2).dividedBy(3)));
+    this.budget = budget;
+    forSteering = budget.share(0.7);
     untestable =
         switch (violation.kind()) {
           case PROGRESS -> false;
@@ -94,8 +94,8 @@ final class Steering {
         };
   }
 
-  Outcome run(Crew crew) {
-    crew.together(options.threads(), thread -> steer(new SplittableRandom(31 * options.seed() + thread)));
+  Outcome run() {
+    budget.together(this::steer);
     if (broke == null && followed == null && change.direct()) {
       searchFreely();
     }
@@ -113,23 +113,21 @@ final class Steering {
     for (Limit limit : List.of(Limit.TIMERS, Limit.MISHAPS, Limit.IN_FLIGHT, Limit.QUEUED)) {
       bounds = bounds.with(limit, Bounds.UNLIMITED);
     }
-    Duration spent = Duration.ofMillis((long) (1000 * allowance.elapsedSeconds()));
     Result result =
         change
             .after()
             .safety()
             .search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH))
-            .run(options.time(spent.dividedBy(2)).progress(_ -> {}));
+            .run(budget.atMost(budget.used().dividedBy(2)).forScratch());
     if (result.violation().filter(this::counts).isPresent() && result.trace().isPresent()) {
-      List<Step> steps = rerun.stepsOf(TraceFile.read(result.trace().get()));
-      broke = new Broke(new Counterexample(result.violation().get(), steps));
+      broke = new Broke(rerun.runOf(result), false);
     }
   }
 
   /** Once the script has been followed, it looks a little longer for harm that can be shown. */
   private boolean isOver() {
     return broke != null
-        || allowance.isTimeUp()
+        || forSteering.isSpent()
         || stepsWithoutGain.get() > (followed == null ? STEPS_WITHOUT_GAIN : STEPS_TO_BE_HEARD / 4);
   }
 
@@ -162,7 +160,7 @@ final class Steering {
       }
     } catch (Counterexample found) {
       if (counts(found.violation)) {
-        broke = new Broke(found);
+        broke = new Broke(found, true);
       }
     } catch (GaveUp | Found _) {
       // The judge of a refinement could not follow, or a predicate threw. Others may fare better.

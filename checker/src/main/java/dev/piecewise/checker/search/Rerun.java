@@ -1,5 +1,8 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.step.Counterexample;
@@ -17,15 +20,20 @@ public final class Rerun {
   private final Session session;
 
   public Rerun(Check check, Options options, Crew crew) {
-    session = new Session(check, options, crew);
+    session = new Session(check, options, crew, new Allowance(options));
   }
 
   public World newWorld() {
     return session.newWorld(false);
   }
 
-  /** The steps that a trace names, for as long as they are possible. */
-  public List<Step> stepsOf(Trace trace) {
+  /** The violation that a search of this check found, with the steps that its trace names. */
+  public Counterexample runOf(Result failed) {
+    Trace trace = TraceFile.read(failed.trace().orElseThrow());
+    return new Counterexample(failed.violation().orElseThrow(), stepsOf(trace));
+  }
+
+  private List<Step> stepsOf(Trace trace) {
     World world = newWorld();
     try {
       for (Trace.Entry entry : trace.entries()) {

@@ -53,6 +53,9 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--whole", description = "The control: real components together, without models.")
   private boolean whole;
 
+  @Option(names = "--no-diagnosis", description = "Do not try violations on real neighbours.")
+  private boolean noDiagnosis;
+
   @Option(names = "--list", description = "List the checks instead of running them.")
   private boolean list;
 
@@ -109,9 +112,13 @@ public final class CheckCommand implements Callable<Integer> {
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
+    long start = System.nanoTime();
     List<Result> results = runAll(selected);
-    var diagnoses = new Diagnoses();
-    diagnoses.make(results, _ -> Options.standard().threads(threads).seed(seed).traces(traces), Duration.ofSeconds(60), this::say);
+    var diagnoses = new Diagnoses(Options.standard().threads(threads).seed(seed).traces(traces));
+    if (!noDiagnosis) {
+      Duration left = time == null ? Diagnoses.USUAL_TIME : time.minusNanos(System.nanoTime() - start);
+      diagnoses.make(results, left, this::say);
+    }
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED

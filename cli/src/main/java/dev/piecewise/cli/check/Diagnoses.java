@@ -17,7 +17,15 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 /** Looks into the checks that failed, once their violations have been told. */
 final class Diagnoses {
+  /** For all of them together, unless the command has a time of its own. */
+  static final Duration USUAL_TIME = Duration.ofMinutes(2);
+
   private final Map<String, Diagnosis> byCheck = new HashMap<>();
+  private final Options options;
+
+  Diagnoses(Options options) {
+    this.options = options;
+  }
 
   /**
    * What one does not need of its share of the time goes to the others.
@@ -25,7 +33,7 @@ final class Diagnoses {
    * @param time for all of them together
    */
   void make(
-      List<Result> results, Function<Check, Options> options, Duration time, Consumer<String> say) {
+      List<Result> results, Duration time, Consumer<String> say) {
     List<Result> failed = results.stream().filter(it -> it.violation().isPresent()).toList();
     if (failed.isEmpty()) {
       return;
@@ -35,7 +43,7 @@ final class Diagnoses {
     for (Result result : failed) {
       Duration share = Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
       Options within =
-          options.apply(result.check()).time(Collections.min(List.of(share, Drift.USUAL_TIME)));
+          options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
       Diagnosis diagnosis = drift.diagnose(result, within);
       byCheck.put(result.check().name(), diagnosis);
       if (!diagnosis.report().isEmpty()) {

@@ -84,7 +84,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   /** A log in which these commands have committed, for invariants to look at. */
   public static LogModel holding(String name, List<Integer> nodes, List<Object> committed) {
     var log = new LogModel(name, nodes, List.of());
-    log.committed.addAll(committed);
+    committed.forEach(command -> log.committed.put(++log.length, command));
     return log;
   }
 

@@ -1,0 +1,94 @@
+package dev.piecewise.checker.drift;
+
+import dev.piecewise.checker.Check;
+import java.util.Collections;
+import java.util.function.Consumer;
+import dev.piecewise.checker.step.Crew;
+import java.time.Duration;
+import java.io.File;
+import java.util.List;
+import java.util.Objects;
+import dev.piecewise.checker.Options;
+import java.nio.file.Path;
+import dev.piecewise.checker.search.Rerun;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;import java.util.UUID;
+
+/** The time and threads of a diagnosis, or of a part of one. */
+final class Budget implements AutoCloseable {
+  private final Options options;
+  private final Crew crew;
+  private final Duration whole;
+  private final long endNanos;
+
+  /** For the traces of searches along the way, which nobody is shown. */
+  private final Path scratch;
+
+  Budget(Options options, Duration time) {
+    this(options, new Crew(options), time, System.nanoTime() + time.toNanos(), options.traces().resolve("scratch-" + UUID.randomUUID()));
+  }
+
+  private Budget(Options options, Crew crew, Duration whole, long endNanos, Path scratch) {
+    this.options = options;
+    this.crew = crew;
+    this.whole = whole;
+    this.endNanos = endNanos;
+    this.scratch = scratch;
+  }
+
+  /** A fraction of this budget's whole time from now on, or what is left if that is less. */
+  Budget share(double fraction) {
+    return atMost(Duration.ofNanos((long) (fraction * whole.toNanos())));
+  }
+
+  Budget atMost(Duration time) {
+    Duration least = Collections.min(List.of(time, left()));
+    return new Budget(options, crew, least, System.nanoTime() + least.toNanos(), scratch);
+  }
+
+  /** A fraction of what is left. */
+  Budget shareOfRest(double fraction) {
+    return atMost(left()).share(fraction);
+  }
+
+  boolean isSpent() {
+    return System.nanoTime() - endNanos >= 0;
+  }
+
+  Duration used() {
+    return whole.minus(left());
+  }
+
+  private Duration left() {
+    return Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
+  }
+
+  /** For a search that ends with this budget, and whose trace is only passed on. */
+  Options forScratch() {
+    return options.time(left()).traces(scratch).progress(_ -> {});
+  }
+
+  Rerun rerun(Check check) {
+    return new Rerun(check, options.time(left()), crew);
+  }
+
+  <T> T supervise(Supplier<T> task) {
+    return crew.supervise(task);
+  }
+
+  /** Runs a task on every thread, each with random numbers of its own. */
+  void together(Consumer<SplittableRandom> task) {
+    crew.together(
+        options.threads(), thread -> task.accept(new SplittableRandom(1009 * options.seed() + thread)));
+  }
+
+  /** Ends the whole diagnosis, so a share must not be closed. */
+  @Override
+  public void close() {
+    crew.close();
+    for (File file : Objects.requireNonNullElse(scratch.toFile().listFiles(), new File[0])) {
+      file.delete();
+    }
+    scratch.toFile().delete();
+  }
+}
