@@ -10,7 +10,8 @@ import java.util.function.Predicate;
  * How to build the real piece that a model stands for, at whatever size a check gave the model.
  * With it, a violation that was found against the model can be tried on real code. Immutable.
  *
- * @param real gets the model as it is before its first step, and its addresses. The piece that it returns may rest on
+ * @param model the model's class, or that of its factory, which may be a record of its sizes
+ * @param real gets that factory or the model before its first step, and the model's addresses. The piece that it returns may rest on
  *     further models
  * @param damageGuards what the real piece assumes about damaged disks, and the model does not
  */

@@ -61,7 +61,7 @@ public final class Piece {
           "%s is real, and no real machine is on several nodes. Make it a Piece.model.", name());
     }
     List<Interface<?>> faces = addresses.stream().<Interface<?>>map(Ref::face).distinct().toList();
-    return with(new Part.Binding(faces, _ -> factory.get(), List.copyOf(addresses)));
+    return with(new Part.Binding(faces, new Part.Sharing(factory), List.copyOf(addresses)));
   }
 
   private Piece with(Part.Binding binding) {

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drift;
 
+import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Counterpart;
@@ -32,7 +33,11 @@ final class Counterparts {
   }
 
   private Optional<Match> declared(Part part, int index) {
-    for (Object model : part.links().isEmpty() ? machinesOf(part) : List.of()) {
+    List<Object> makers =
+        part.bindings().stream()
+            .<Object>map(it -> it.factory() instanceof Part.Sharing(var maker) ? maker : it.factory())
+            .toList();
+    for (Object model : part.links().isEmpty() ? Lists.concat(makers, machinesOf(part)) : List.of()) {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
           Piece real = each.real().apply(model, part.addresses().toList());

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.module;
 
+import java.util.function.Supplier;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -34,6 +35,15 @@ public record Part(
       List<Interface<?>> faces,
       Function<Ref<?>, ? extends Machine<?>> factory,
       List<Ref<?>> shared) {}
+
+  /** The factory of a shared model, which is the same at all of its addresses. */
+  public record Sharing(Supplier<? extends Machine<?>> maker)
+      implements Function<Ref<?>, Machine<?>> {
+    @Override
+    public Machine<?> apply(Ref<?> address) {
+      return maker.get();
+    }
+  }
 
   /** A machine that starts at boot and after each crash, with the disk that it has at first. */
   public record Root(Ref<?> address, Map<Bytes, ?> disk) {}

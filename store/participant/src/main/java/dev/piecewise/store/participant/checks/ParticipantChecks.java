@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.checker.Counterpart;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.checker.Check;
@@ -16,6 +17,6 @@ public final class ParticipantChecks implements Suite {
 
   @Override
   public List<Counterpart> counterparts() {
-    return List.of(Counterpart.of(ShardModel.class, Participants::standingFor));
+    return List.of(Counterpart.of(Shards.Recipe.class, Participants::standingFor));
   }
 }

@@ -1,5 +1,8 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.ops.Slots;
+import java.util.TreeMap;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.contracts.table.model.Contents;
@@ -68,9 +71,11 @@ public final class Participants {
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */
-  static Piece standingFor(ShardModel model) {
+  static Piece standingFor(Shards.Recipe model) {
     ShardMap.Owner owner = model.map().rangesOf(model.shard()).getFirst().owner();
-    Contents rows = Contents.of(Participant.rowsOf(model.contents().cells()));
+    var cells = new TreeMap<>(model.cells());
+    cells.keySet().removeIf(key -> model.map().ownerOf(Slots.of(key)).shard() != model.shard());
+    Contents rows = Contents.of(Participant.rowsOf(cells));
     return real(model.map(), model.shard(), model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN)
         .and(Tables.model(owner.name(), owner.nodes(), rows))
         .hide(Table.REPLICA, Table.CLIENT);

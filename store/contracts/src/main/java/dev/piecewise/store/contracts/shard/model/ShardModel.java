@@ -87,14 +87,6 @@ public final class ShardModel implements SharedModel<Object> {
     return owner.shard();
   }
 
-  public ShardMap map() {
-    return map;
-  }
-
-  public Aging aging() {
-    return new Aging(judge.generationsKept(), lastGeneration);
-  }
-
   public Contents contents() {
     return contents;
   }

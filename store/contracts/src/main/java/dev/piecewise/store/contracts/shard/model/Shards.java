@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.shard.model;
 
+import java.util.function.Supplier;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
@@ -13,6 +14,15 @@ import java.util.Map;
 
 /** The pieces that checks of shards, and of their coordinators, are put together from. */
 public final class Shards {
+  /** What a shard's model is made from, and so the real shard that it stands for. */
+  public record Recipe(ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging)
+      implements Supplier<ShardModel> {
+    @Override
+    public ShardModel get() {
+      return new ShardModel(map, shard, cells, aging);
+    }
+  }
+
   private Shards() {}
 
   /** Stands in for one shard, which starts with those of the {@code cells} that are its own. */
@@ -24,7 +34,7 @@ public final class Shards {
       addresses.add(Fellow.at(node, shard));
     }
     return Piece.model("shard model")
-        .share(() -> new ShardModel(map, shard, cells, aging), addresses);
+        .share(new Recipe(map, shard, cells, aging), addresses);
   }
 
   /** Stands in for every shard of a map, while time stands still. */
