@@ -43,6 +43,7 @@ public final class Check implements Cloneable {
   private List<Condition> damageGuards = List.of();
   private List<Long> clockReadings = List.of(0L);
   private Occasion occasion = Occasion.ALWAYS;
+  private Onlooker onlooker = Onlooker.NOBODY;
 
   private Check(String name) {
     this.name = name;
@@ -124,6 +125,23 @@ public final class Check implements Cloneable {
   /** Runs under {@code --whole}: real pieces together, without models. */
   public Check control() {
     return change(check -> check.occasion = Occasion.CONTROL);
+  }
+
+  /** Changes nothing that is checked. */
+  public Check observedBy(Onlooker other) {
+    return change(check -> check.onlooker = other);
+  }
+
+  public Onlooker onlooker() {
+    return onlooker;
+  }
+
+  /** A new check of other pieces, which has this one's faults and clocks and nothing else. */
+  public Check surroundingsFor(String otherName, Piece piece, Optional<Piece> neighbours) {
+    Check other = named(otherName).of(piece).faults(faults);
+    other.environment = neighbours.orElse(null);
+    other.clockReadings = clockReadings;
+    return other;
   }
 
   public Result run() {

@@ -1,18 +1,19 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.checker.module.Lists;
 import dev.piecewise.machine.Ref;
-import java.util.function.Function;
 import java.util.List;
 import java.util.function.BiFunction;
-import dev.piecewise.checker.module.Lists;
+import java.util.function.Function;
 import java.util.function.Predicate;
+
 /**
  * How to build the real piece that a model stands for, at whatever size a check gave the model.
  * With it, a violation that was found against the model can be tried on real code. Immutable.
  *
  * @param model the model's class, or that of its factory, which may be a record of its sizes
- * @param real gets that factory or the model before its first step, and the model's addresses. The piece that it returns may rest on
- *     further models
+ * @param real gets that factory or the model before its first step, and the model's addresses. The
+ *     piece that it returns may rest on further models
  * @param damageGuards what the real piece assumes about damaged disks, and the model does not
  */
 public record Counterpart(

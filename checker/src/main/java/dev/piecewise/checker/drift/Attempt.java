@@ -1,19 +1,20 @@
 package dev.piecewise.checker.drift;
 
-import java.util.TreeSet;
 import dev.piecewise.checker.Condition;
-import java.util.ArrayList;
+import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.Choices;
-import dev.piecewise.machine.Crash;
 import dev.piecewise.checker.step.Emission;
 import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.Input;
-import java.util.List;
-import dev.piecewise.checker.world.Ready;
-import java.util.SplittableRandom;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.world.World;
+import dev.piecewise.machine.Crash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+
 /**
  * One try at taking real code along a script. It takes only steps that are possible, so whatever it
  * runs into is a true run, however far it has strayed.
@@ -55,7 +56,8 @@ final class Attempt {
     while (cursor < script.cues.size()) {
       Script.Cue cue = script.cues.get(cursor);
       // A crash ends what the real piece has in hand, which the model may have finished unseen.
-      boolean crash = cue instanceof Script.Other(Step it, _) && it.input() instanceof Input.CrashNode;
+      boolean crash =
+          cue instanceof Script.Other(Step it, _) && it.input() instanceof Input.CrashNode;
       if (world.dyingNode().isEmpty() && random.nextDouble() < (crash ? 0.5 : tactics.lingering)) {
         wander((int) tactics.between(1, crash ? 100 : 30), false);
       }
@@ -112,8 +114,13 @@ final class Attempt {
   private boolean await(Script.Cue cue) {
     return switch (cue) {
       case Script.Release _ -> true;
-      case Script.Other(Step step, List<Envelope> sends) -> takeOther(step) && (step.input() instanceof Input.Lose || sent(sends));
-      case Script.Answer(Step step, List<Envelope> sends, Envelope envelope, Script.Source source) ->
+      case Script.Other(Step step, List<Envelope> sends) ->
+          takeOther(step) && (step.input() instanceof Input.Lose || sent(sends));
+      case Script.Answer(
+              Step step,
+              List<Envelope> sends,
+              Envelope envelope,
+              Script.Source source) ->
           awaitMessage(envelope, source.node(), step) && sent(sends);
       case Script.LastWord(Envelope envelope, Script.Source source) ->
           awaitMessage(envelope, source.node(), null);
@@ -210,7 +217,8 @@ final class Attempt {
       return false;
     }
     slips = Math.max(1, slips);
-    return deliver(wanted.isRemote() ? alike.get(random.nextInt(alike.size())) : alike.getFirst(), like);
+    return deliver(
+        wanted.isRemote() ? alike.get(random.nextInt(alike.size())) : alike.getFirst(), like);
   }
 
   private boolean takeIfPossible(Step step) {
@@ -240,7 +248,9 @@ final class Attempt {
     }
     // A model may take a request where the real piece would drop it, so a copy is often kept.
     boolean copy =
-        lossy && chosen.isRemoteMessage() && random.nextInt(change.isReal(chosen.sender) ? 50 : 3) == 0;
+        lossy
+            && chosen.isRemoteMessage()
+            && random.nextInt(change.isReal(chosen.sender) ? 50 : 3) == 0;
     world.take(
         copy ? new Input.Duplicate(chosen.envelope()) : chosen.input,
         Choices.random(random),

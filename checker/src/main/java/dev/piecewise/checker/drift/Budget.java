@@ -1,18 +1,21 @@
 package dev.piecewise.checker.drift;
 
 import dev.piecewise.checker.Check;
-import java.util.Collections;
-import java.util.function.Consumer;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.search.Agenda;
+import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Crew;
-import java.time.Duration;
 import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import dev.piecewise.checker.Options;
-import java.nio.file.Path;
-import dev.piecewise.checker.search.Rerun;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;import java.util.UUID;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The time and threads of a diagnosis, or of a part of one. */
 final class Budget implements AutoCloseable {
@@ -25,7 +28,12 @@ final class Budget implements AutoCloseable {
   private final Path scratch;
 
   Budget(Options options, Duration time) {
-    this(options, new Crew(options), time, System.nanoTime() + time.toNanos(), options.traces().resolve("scratch-" + UUID.randomUUID()));
+    this(
+        options,
+        new Crew(options),
+        time,
+        System.nanoTime() + time.toNanos(),
+        options.traces().resolve("scratch-" + UUID.randomUUID()));
   }
 
   private Budget(Options options, Crew crew, Duration whole, long endNanos, Path scratch) {
@@ -63,9 +71,11 @@ final class Budget implements AutoCloseable {
     return Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
   }
 
-  /** For a search that ends with this budget, and whose trace is only passed on. */
-  Options forScratch() {
-    return options.time(left()).traces(scratch).progress(_ -> {});
+  /** Runs checks until this budget ends. Their traces last only as long as the diagnosis. */
+  List<Result> runTogether(List<Check> checks, int otherSeed, boolean keepGoing) {
+    Options own = options.seed(options.seed() + otherSeed).traces(scratch).progress(_ -> {});
+    List<Agenda.Item> items = checks.stream().map(check -> new Agenda.Item(check, own)).toList();
+    return new Agenda(items, options.threads(), left(), keepGoing).run(_ -> {});
   }
 
   Rerun rerun(Check check) {
@@ -79,7 +89,8 @@ final class Budget implements AutoCloseable {
   /** Runs a task on every thread, each with random numbers of its own. */
   void together(Consumer<SplittableRandom> task) {
     crew.together(
-        options.threads(), thread -> task.accept(new SplittableRandom(1009 * options.seed() + thread)));
+        options.threads(),
+        thread -> task.accept(new SplittableRandom(1009 * options.seed() + thread)));
   }
 
   /** Ends the whole diagnosis, so a share must not be closed. */

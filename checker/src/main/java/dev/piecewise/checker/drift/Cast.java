@@ -1,19 +1,18 @@
 package dev.piecewise.checker.drift;
 
-import java.util.ArrayList;
 import dev.piecewise.checker.Check;
-import java.util.Collections;
-import java.util.Comparator;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Counterpart;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.piecewise.checker.module.Lists;
-import java.util.Optional;
-import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.Piece;
-import java.util.Set;
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.module.Part;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
 /**
  * A check in which real pieces have been put back for some of the models. They are put back one at
  * a time and in a fixed order, the check's own models first and then those beneath them, so a count
@@ -76,7 +75,10 @@ record Cast(
             part -> {
               int offset = part < own ? 0 : own;
               Piece piece = part < own ? subject : environment.orElseThrow();
-              return counterparts.at(piece, part - offset).map(it -> change(piece, offset, it)).stream();
+              return counterparts
+                  .at(piece, part - offset)
+                  .map(it -> change(piece, offset, it))
+                  .stream();
             })
         .findFirst();
   }
@@ -131,18 +133,15 @@ record Cast(
   /** The same without progress. */
   Check safety() {
     Check check =
-        Check.named(original.name() + SUFFIX + replaced)
-            .of(subject)
-            .faults(original.faults())
-            .clockReadings(original.clockReadings().stream().mapToLong(it -> it).toArray());
-    check = environment.map(check::within).orElse(check);
+        original.surroundingsFor(original.name() + SUFFIX + replaced, subject, environment);
     check = original.model().map(check::refines).orElse(check);
     for (Condition each : original.invariants()) {
       check = check.invariant(each.name(), view -> Portrayed.test(each, view, unseen).orElse(true));
     }
     for (Condition each : Lists.concat(original.damageGuards(), damageGuards)) {
       check =
-          check.damageOnlyWhen(each.name(), view -> Portrayed.test(each, view, unseen).orElse(true));
+          check.damageOnlyWhen(
+              each.name(), view -> Portrayed.test(each, view, unseen).orElse(true));
     }
     return check;
   }

@@ -1,15 +1,16 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.plan.Identity;
 import java.util.List;
 import java.util.Optional;
-import dev.piecewise.checker.module.Part;
-import dev.piecewise.checker.Piece;
-import dev.piecewise.checker.Suite;
+
 /** Knows, from some suites, which real piece each model stands for. */
 final class Counterparts {
   /** The real piece for a run of a composition's parts, which ends before {@code to}. */
@@ -22,7 +23,8 @@ final class Counterparts {
     declared = suites.stream().flatMap(suite -> suite.counterparts().stream()).toList();
     refinements =
         checks.stream()
-            .filter(check -> check.model().isPresent() && check.occasion() != Check.Occasion.CONTROL)
+            .filter(
+                check -> check.model().isPresent() && check.occasion() != Check.Occasion.CONTROL)
             .toList();
   }
 
@@ -35,9 +37,11 @@ final class Counterparts {
   private Optional<Match> declared(Part part, int index) {
     List<Object> makers =
         part.bindings().stream()
-            .<Object>map(it -> it.factory() instanceof Part.Sharing(var maker) ? maker : it.factory())
+            .<Object>map(
+                it -> it.factory() instanceof Part.Sharing(var maker) ? maker : it.factory())
             .toList();
-    for (Object model : part.links().isEmpty() ? Lists.concat(makers, machinesOf(part)) : List.of()) {
+    for (Object model :
+        part.links().isEmpty() ? Lists.concat(makers, machinesOf(part)) : List.of()) {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
           Piece real = each.real().apply(model, part.addresses().toList());

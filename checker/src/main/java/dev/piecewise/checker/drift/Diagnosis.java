@@ -1,8 +1,9 @@
 package dev.piecewise.checker.drift;
 
-import java.util.stream.Collectors;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * What a violation has to do with the models. The check has failed whatever this says.
  *
@@ -17,7 +18,10 @@ public record Diagnosis(String blames, Optional<Finding> ownModel, Optional<Find
         .map(
             finding ->
                 finding.text()
-                    + finding.trace().map(file -> "\nreplay: ./piecewise replay " + file).orElse(""))
+                    + finding
+                        .trace()
+                        .map(file -> "\nreplay: ./piecewise replay " + file)
+                        .orElse(""))
         .collect(Collectors.joining("\n"));
   }
 }

@@ -2,20 +2,20 @@ package dev.piecewise.checker.drift;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.step.Counterexample;
-import java.time.Duration;
 import dev.piecewise.checker.step.GaveUp;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.module.Part;
-import java.util.regex.Pattern;
-import dev.piecewise.checker.Result;
 import java.util.Set;
-import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.Violation;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Tells whether a violation is the fault of real code, or of a model that has drifted from it. */
 public final class Drift {
@@ -56,10 +56,13 @@ public final class Drift {
     }
     try (var budget = new Budget(options, Objects.requireNonNullElse(options.time(), USUAL_TIME))) {
       if (violation.kind() == Violation.Kind.REFINEMENT) {
-        ownModel = Optional.of(budget.supervise(() -> new Shortest(check, budget.share(0.1)).explain(result)));
+        ownModel =
+            Optional.of(
+                budget.supervise(() -> new Shortest(check, budget.share(0.1)).explain(result)));
       }
       // A check of models alone has no real code to clear.
-      if (!check.surrounding(check.subject()).composition().parts().stream().allMatch(Part::model)) {
+      if (!check.surrounding(check.subject()).composition().parts().stream()
+          .allMatch(Part::model)) {
         neighbours = budget.supervise(() -> onRealCode(result, budget));
       }
     } catch (Counterexample | GaveUp | CompositionError e) {
@@ -79,7 +82,7 @@ public final class Drift {
     for (int round = 0; round < MOST_WITNESSES && !budget.isSpent(); round++) {
       Optional<Result> other =
           witnesses
-              .next(budget.share(0.05).forScratch())
+              .next(budget.share(0.05))
               .filter(it -> DIAGNOSED.contains(it.violation().orElseThrow().kind()));
       Optional<Finding> second =
           other.flatMap(it -> new PuttingBack(it, counterparts, budget.share(0.1)).run());
@@ -90,7 +93,9 @@ public final class Drift {
       heard += second.isPresent() ? 1 : 0;
     }
     return Optional.of(
-        first.get().adding("Other failing runs that were tried, and not confirmed: " + heard + "."));
+        first
+            .get()
+            .adding("Other failing runs that were tried, and not confirmed: " + heard + "."));
   }
 
   /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */

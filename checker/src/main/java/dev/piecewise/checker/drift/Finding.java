@@ -1,7 +1,8 @@
 package dev.piecewise.checker.drift;
 
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
+
 /**
  * One thing that was learned about a violation.
  *
@@ -24,7 +25,11 @@ public record Finding(Kind kind, String text, String blames, Optional<Path> trac
   }
 
   static Finding undecided(String why, String blames) {
-    return new Finding(Kind.UNDECIDED, "not tried on real code to the end: " + why + ".", blames, Optional.empty());
+    return new Finding(
+        Kind.UNDECIDED,
+        "not tried on real code to the end: " + why + ".",
+        blames,
+        Optional.empty());
   }
 
   boolean clearsTheModels() {

@@ -1,12 +1,13 @@
 package dev.piecewise.checker.drift;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import dev.piecewise.checker.world.History;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+
 /**
  * Ways to each cue of a script, for later attempts to begin from. The real piece's hidden choices
  * may doom a way many cues before that shows, so attempts also begin well behind the furthest.
@@ -70,7 +71,8 @@ final class Places {
     if (place.slips > MOST_SLIPS) {
       return;
     }
-    List<Place> ways = tiers.get(place.slips).computeIfAbsent(place.cursor, _ -> new Ways()).like(place);
+    List<Place> ways =
+        tiers.get(place.slips).computeIfAbsent(place.cursor, _ -> new Ways()).like(place);
     if (ways.size() < WAYS_TO_A_CUE) {
       ways.add(place);
       return;

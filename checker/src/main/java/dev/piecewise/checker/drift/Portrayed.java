@@ -1,15 +1,15 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.piecewise.machine.Ref;
-import java.util.Set;
 import java.util.stream.Stream;
-import dev.piecewise.checker.View;
+
 /** A state of real code, as a predicate that was written for models sees it. */
 final class Portrayed implements View {
   private final View real;

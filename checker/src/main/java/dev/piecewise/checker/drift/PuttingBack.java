@@ -1,20 +1,18 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
-import java.util.stream.IntStream;
+import dev.piecewise.checker.step.Step;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.search.Rerun;
 import java.util.Set;
-import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.Violation;
+import java.util.stream.IntStream;
+
 /**
  * Puts real pieces back for a check's models, one at a time. The run that one replacement finds is
  * the script for the next, so each search crosses only one layer of a deep stack.
@@ -96,7 +94,11 @@ final class PuttingBack {
     String text =
         "confirmed on real code, in %d steps%s, with %s:\n  %s%s"
             .formatted(
-                run.steps.size(), steered ? "" : " that a new search found", String.join(", and ", replacements), run.violation.headline(), caveat);
+                run.steps.size(),
+                steered ? "" : " that a new search found",
+                String.join(", and ", replacements),
+                run.violation.headline(),
+                caveat);
     return new Finding(Finding.Kind.CONFIRMED, text, blames, Optional.of(rerun.write(run)));
   }
 
@@ -117,13 +119,15 @@ final class PuttingBack {
     if (source.isEmpty() || !lost.wasThorough()) {
       String why =
           lost.wasThorough()
-              ? "the trace has faults or steps that are not possible beside the real " + change.real()
+              ? "the trace has faults or steps that are not possible beside the real "
+                  + change.real()
               : "there was too little time to steer the real " + change.real() + " along the trace";
       return Finding.undecided(why, original.blames());
     }
     String how =
         lost.cursor() == script.cues.size()
-            ? "did all that could be seen of the model, and the promise held. The model's last step was"
+            ? "did all that could be seen of the model, and the promise held. The model's last step"
+                + " was"
             : "could not follow this step of the model";
     String text =
         String.format(

@@ -1,19 +1,20 @@
 package dev.piecewise.checker.drift;
 
-import java.util.ArrayList;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Emission;
 import dev.piecewise.checker.step.Envelope;
-import java.util.HashMap;
 import dev.piecewise.checker.step.Input;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import dev.piecewise.checker.step.Reaction;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.World;
+import dev.piecewise.machine.Ref;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * A run as it looks from outside one model: what everybody else did, and what they got from the
  * model. A real piece that takes the model's place may do as it likes between these cues.
@@ -82,7 +83,8 @@ final class Script {
     Trace.Entry entry = Trace.Entry.of(step, did);
     lastOfModel = new Source(index, entry, -1);
     List<Emission> emissions = did == null ? List.of() : did.emissions;
-    for (Emission emission : step.cut() == Step.WHOLE ? emissions : emissions.subList(0, step.cut())) {
+    for (Emission emission :
+        step.cut() == Step.WHOLE ? emissions : emissions.subList(0, step.cut())) {
       if (emission.envelope() != null) {
         var source = new Source(index, entry, emission.node());
         sent.put(emission.envelope(), source);

@@ -1,36 +1,34 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.step.Allowance;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.piecewise.machine.Bytes;
-import dev.piecewise.checker.packed.Catalog;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.packed.Catalog;
+import dev.piecewise.checker.packed.Rules;
+import dev.piecewise.checker.packed.State;
+import dev.piecewise.checker.packed.Successors;
+import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Coverage;
-import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.Emission;
 import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Found;
 import dev.piecewise.checker.step.GaveUp;
-import java.util.HashSet;
 import dev.piecewise.checker.step.Input;
-import java.util.List;
-import dev.piecewise.checker.module.Lists;
-import java.util.Locale;
-import java.util.Optional;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.search.Rerun;
-import dev.piecewise.checker.packed.Rules;
 import dev.piecewise.checker.step.Sighting;
-import dev.piecewise.checker.packed.State;
 import dev.piecewise.checker.step.Step;
-import java.util.StringJoiner;
-import dev.piecewise.checker.packed.Successors;
-import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.world.World;
+import dev.piecewise.machine.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.StringJoiner;
+
 /**
  * Looks for the shortest visible trace that a model cannot produce. A search by depth does not find
  * it, since that counts hidden steps too. This one takes hidden steps for free, and so visits every
@@ -86,7 +84,8 @@ final class Shortest {
     text.add(
         "Either %s is wrong to do this, or the %s is too strict."
             .formatted(check.subject().name(), model));
-    return new Finding(Finding.Kind.TOO_STRICT, text.toString(), violation.blames(), shorter.map(rerun::write));
+    return new Finding(
+        Finding.Kind.TOO_STRICT, text.toString(), violation.blames(), shorter.map(rerun::write));
   }
 
   private Optional<Counterexample> search(int mostVisible) {
@@ -94,7 +93,9 @@ final class Shortest {
     var catalog = new Catalog(start.wiring(), new Coverage(check));
     var successors = new Successors(catalog, Rules.searching(check, check.search().bounds(), true));
     var seen = new HashSet<Bytes>();
-    var level = new ArrayDeque<>(List.of(new Reached(catalog.pack(start, true).toBytes(), null, List.of())));
+    var level =
+        new ArrayDeque<>(
+            List.of(new Reached(catalog.pack(start, true).toBytes(), null, List.of())));
     var nextLevel = new ArrayDeque<Reached>();
     for (; cleared < mostVisible; cleared++) {
       while (!level.isEmpty()) {
@@ -104,14 +105,17 @@ final class Shortest {
         Reached reached = level.remove();
         try {
           State state = State.of(reached.state);
-          if (seen.add(reached.state) && successors.view(state).firstFalse(check.constraints()) == null) {
+          if (seen.add(reached.state)
+              && successors.view(state).firstFalse(check.constraints()) == null) {
             successors.expand(
                 state,
                 next -> {
                   Bytes bytes = next.toBytes();
                   if (!seen.contains(bytes)) {
-                    boolean shows = successors.move.sightings().stream().anyMatch(Shortest::isVisible);
-                    (shows ? nextLevel : level).add(new Reached(bytes, reached, successors.move.steps()));
+                    boolean shows =
+                        successors.move.sightings().stream().anyMatch(Shortest::isVisible);
+                    (shows ? nextLevel : level)
+                        .add(new Reached(bytes, reached, successors.move.steps()));
                   }
                 });
           }
@@ -147,7 +151,8 @@ final class Shortest {
       } catch (Counterexample _) {
         // The last step may break another promise too.
       }
-      List<Emission> made = world.lastReaction() == null ? List.of() : world.lastReaction().emissions;
+      List<Emission> made =
+          world.lastReaction() == null ? List.of() : world.lastReaction().emissions;
       made.stream()
           .limit(step.cut() == Step.WHOLE ? made.size() : step.cut())
           .forEach(emission -> events.add(wiring.sightingOf(emission)));

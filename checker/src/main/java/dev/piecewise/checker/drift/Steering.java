@@ -1,27 +1,24 @@
 package dev.piecewise.checker.drift;
 
 import dev.piecewise.checker.Bounds;
-import java.time.Duration;
+import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
-import dev.piecewise.checker.trace.TraceFile;
-import dev.piecewise.checker.Bounds.Limit;
-import dev.piecewise.checker.step.Allowance;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.Found;
 import dev.piecewise.checker.step.GaveUp;
-import java.util.List;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.search.Rerun;
-import java.util.SplittableRandom;
 import dev.piecewise.checker.step.Step;
-import java.util.stream.Stream;
-import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.world.World;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
 /** Searches for a way to take one real piece along the run that its model took. */
 final class Steering {
   /** Steering gives up after this many steps in which no attempt got further. */
@@ -113,12 +110,9 @@ final class Steering {
     for (Limit limit : List.of(Limit.TIMERS, Limit.MISHAPS, Limit.IN_FLIGHT, Limit.QUEUED)) {
       bounds = bounds.with(limit, Bounds.UNLIMITED);
     }
-    Result result =
-        change
-            .after()
-            .safety()
-            .search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH))
-            .run(budget.atMost(budget.used().dividedBy(2)).forScratch());
+    Check check = change.after().safety().search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH));
+    Budget half = budget.atMost(budget.used().dividedBy(2));
+    Result result = half.runTogether(List.of(check), 0, false).getFirst();
     if (result.violation().filter(this::counts).isPresent() && result.trace().isPresent()) {
       broke = new Broke(rerun.runOf(result), false);
     }

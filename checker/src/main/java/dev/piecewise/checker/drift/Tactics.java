@@ -4,6 +4,7 @@ import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.world.Ready;
 import java.util.SplittableRandom;
+
 /**
  * How one attempt moves the real piece between cues. No setting suits every cue, so each attempt
  * draws its own: an election needs timers, a deposed leader needs a node that hears nothing, and

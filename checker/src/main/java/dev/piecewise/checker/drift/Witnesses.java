@@ -1,19 +1,18 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import java.util.stream.Collectors;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Part;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.module.Part;
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.Search;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.piecewise.checker.Violation;
+
 /**
  * Other failing runs of a piece against one model. The first trace may lean on some freedom of the
  * model that has nothing to do with the bug, such as which node leads first, or be of a size at
@@ -51,28 +50,27 @@ final class Witnesses {
         .collect(Collectors.toSet());
   }
 
-  /** Searches for the options' time. Checks that have not given a run yet go first. */
-  Optional<Result> next(Options options) {
+  /** Searches for a time. Checks that have not given a run yet go first. */
+  Optional<Result> next(Budget budget) {
     int mishaps = MISHAPS[round++ % MISHAPS.length];
     if (heard.size() == checks.size()) {
       heard.clear();
     }
-    List<Agenda.Item> items =
+    List<Check> unheard =
         checks.stream()
             .filter(check -> !heard.contains(check.name()))
             .map(check -> check.search(sampling(check.search(), mishaps)))
-            .map(check -> new Agenda.Item(check, options.seed(options.seed() + round)))
             .toList();
     Optional<Result> found =
-        new Agenda(items, options.threads(), options.time(), false)
-            .run(_ -> {}).stream()
-                .filter(result -> result.violation().isPresent() && result.trace().isPresent())
-                .findFirst();
+        budget.runTogether(unheard, round, false).stream()
+            .filter(result -> result.violation().isPresent() && result.trace().isPresent())
+            .findFirst();
     found.ifPresent(result -> heard.add(result.check().name()));
     return found;
   }
 
-  private static Search sampling(Search search, int mishaps) {
+  /** Random runs in the manner of a search, with this many mishaps. */
+  static Search sampling(Search search, int mishaps) {
     Bounds bounds = search.bounds().mishaps(mishaps);
     return switch (search) {
       case Search.Deep deep -> Search.deep(bounds, deep.runs(), deep.stepsEach());

@@ -45,7 +45,9 @@ public record Scope(int from, int to, List<Hiding> hidings) {
     List<Hiding> kept =
         hidings.stream()
             .filter(each -> !new Scope(each.from, each.to, List.of()).isInside(inner.from, end))
-            .map(each -> new Hiding(each.face, moved.applyAsInt(each.from), moved.applyAsInt(each.to)))
+            .map(
+                each ->
+                    new Hiding(each.face, moved.applyAsInt(each.from), moved.applyAsInt(each.to)))
             .toList();
     return new Scope(
         moved.applyAsInt(from), moved.applyAsInt(to), Lists.concat(kept, inner.hidings));

@@ -6,7 +6,6 @@ import dev.piecewise.checker.refine.ModelStates.Node;
 import dev.piecewise.checker.refine.ModelStates.Transition;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Coverage;
-import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Explanation;
 import dev.piecewise.checker.step.Found;
 import dev.piecewise.checker.step.GaveUp;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 
 /**
  * A model as a deterministic automaton that is built as it is used. Each of its states is the set

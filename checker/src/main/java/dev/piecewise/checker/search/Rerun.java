@@ -1,20 +1,21 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.step.Allowance;
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.Input;
-import java.util.List;
-import java.util.Optional;
-import dev.piecewise.checker.Options;
-import java.nio.file.Path;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.world.World;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
 /** Worlds and trace files of a check, for those who look into a violation after the search. */
 public final class Rerun {
   private final Session session;

@@ -62,6 +62,14 @@ public final class Activation implements ModelContext, Disk {
     if (activation.stopping) {
       local.stop();
     }
+    wiring
+        .check
+        .onlooker()
+        .handled(
+            wiring.composition.parts().get(home.part()),
+            activation.machineClass,
+            input,
+            activation.reaction);
     return activation.reaction;
   }
 
@@ -75,14 +83,19 @@ public final class Activation implements ModelContext, Disk {
       case Input.Duplicate(Envelope envelope) -> receive(envelope);
       case Input.Remind remind -> {
         cancel(remind.reminder());
-        local.machine.remind(remind.reminder(), this);
+        remind(remind.reminder());
       }
-      case Input.Synced _ -> local.machine.remind(local.storage().finishSync(), this);
+      case Input.Synced _ -> remind(local.storage().finishSync());
       case Input.Act act ->
           Offers.of((Spontaneous) local.machine, self, piece()).get(act).accept(this);
       case Input.BackUp _ -> local.storage().backUp();
       case Input.Lose _, Input.CrashNode _ -> throw new AssertionError(input + " runs no handler");
     }
+  }
+
+  private void remind(Object reminder) {
+    reaction.reminder = reminder;
+    local.machine.remind(reminder, this);
   }
 
   private void receive(Envelope envelope) {

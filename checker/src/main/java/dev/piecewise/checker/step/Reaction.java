@@ -5,6 +5,9 @@ import java.util.List;
 
 /** What one handler did to the rest of the world. */
 public final class Reaction {
+  /** What the machine was reminded of, or null. */
+  public Object reminder;
+
   public final List<Emission> emissions = new ArrayList<>();
   public final List<String> marks = new ArrayList<>(0);
 

@@ -1,8 +1,8 @@
 package dev.piecewise.checker.step;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import dev.piecewise.checker.Event;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * An event, and who can see it.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -165,6 +166,24 @@ public final class Values {
           join(parts.size() / 2, at -> parts.get(2 * at) + ": " + parts.get(2 * at + 1), "{", "}");
       default -> "<" + shape.type.getSimpleName() + ">";
     };
+  }
+
+  /** A value's class, with the variants that it holds of sealed types, enums and booleans. */
+  public static String variantOf(Object value) {
+    if (value instanceof Enum<?> || value instanceof Boolean) {
+      return render(value);
+    }
+    Shape shape = Shape.of(value);
+    var variants = new StringJoiner(", ", "(", ")").setEmptyValue("");
+    for (int at = 0; shape.kind == Shape.Kind.RECORD && at < shape.fields.length; at++) {
+      Class<?> type = shape.fields[at].getType();
+      Object part = shape.get(value, at);
+      if (part != null && (type.isSealed() || type.isEnum() || type == boolean.class)) {
+        variants.add(
+            (type == boolean.class ? shape.fields[at].getName() + "=" : "") + variantOf(part));
+      }
+    }
+    return shape.type.getSimpleName() + variants;
   }
 
   private static String join(int count, IntFunction<String> part, String open, String close) {

@@ -11,6 +11,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.drift.Slack;
 import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.cli.Exit;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Parameters;
 /** Runs the proof plan, or some checks. */
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
 public final class CheckCommand implements Callable<Integer> {
+  private static final Duration USUAL_SLACK_TIME = Duration.ofSeconds(60);
+
   @Parameters(
       paramLabel = "NAME",
       description = "A check, a plan, or the first part of checks' names.")
@@ -52,6 +55,12 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--whole", description = "The control: real components together, without models.")
   private boolean whole;
+
+  @Option(
+      names = "--slack",
+      description =
+          "Instead of checking, list what each refined model does and real code was not seen to.")
+  private boolean slack;
 
   @Option(names = "--no-diagnosis", description = "Do not try violations on real neighbours.")
   private boolean noDiagnosis;
@@ -83,7 +92,10 @@ public final class CheckCommand implements Callable<Integer> {
       if (selected.isEmpty()) {
         throw new Exit(Exit.BAD_INPUT, "there is no such check to run. See check --list.");
       }
-      int code = list ? list(selected) : check(selected, catalogue.plansWithin(selected));
+      int code =
+          list
+              ? list(selected)
+              : slack ? slack(selected) : check(selected, catalogue.plansWithin(selected));
       if (json) {
         System.out.println(document.toPrettyString());
       }
@@ -110,13 +122,36 @@ public final class CheckCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
+  private int slack(List<Catalogue.Entry> selected) {
+    List<Slack> report =
+        Slack.of(
+            selected.stream().map(Catalogue.Entry::check).toList(),
+            options().time(time == null ? USUAL_SLACK_TIME : time));
+    if (report.isEmpty()) {
+      throw new Exit(Exit.BAD_INPUT, "none of these checks refines a model. See check --list.");
+    }
+    ArrayNode models = document.putArray("slack");
+    for (Slack each : report) {
+      say(each.report());
+      ObjectNode entry =
+          models.addObject().put("model", each.model()).put("real_runs", each.realRuns());
+      each.unseen().forEach(entry.putArray("unseen")::add);
+    }
+    return Exit.HELD;
+  }
+
+  private Options options() {
+    return Options.standard().threads(threads).seed(seed).traces(traces);
+  }
+
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
     long start = System.nanoTime();
     List<Result> results = runAll(selected);
-    var diagnoses = new Diagnoses(Options.standard().threads(threads).seed(seed).traces(traces));
+    var diagnoses = new Diagnoses(options());
     if (!noDiagnosis) {
-      Duration left = time == null ? Diagnoses.USUAL_TIME : time.minusNanos(System.nanoTime() - start);
+      Duration left =
+          time == null ? Diagnoses.USUAL_TIME : time.minusNanos(System.nanoTime() - start);
       diagnoses.make(results, left, this::say);
     }
     int code =
@@ -153,7 +188,7 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
-    Options options = Options.standard().threads(threads).seed(seed).traces(traces);
+    Options options = options();
     if (time == null) {
       Options talkative = options.progress(line -> System.err.println("  " + line));
       var results = new ArrayList<Result>();

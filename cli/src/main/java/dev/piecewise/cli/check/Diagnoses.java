@@ -1,20 +1,19 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.Check;
-import java.util.Collections;
-import java.util.function.Consumer;
-import dev.piecewise.checker.drift.Diagnosis;
-import dev.piecewise.checker.drift.Drift;
-import java.time.Duration;
-import dev.piecewise.checker.drift.Finding;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.drift.Diagnosis;
+import dev.piecewise.checker.drift.Drift;
+import dev.piecewise.checker.drift.Finding;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** Looks into the checks that failed, once their violations have been told. */
 final class Diagnoses {
   /** For all of them together, unless the command has a time of its own. */
@@ -32,8 +31,7 @@ final class Diagnoses {
    *
    * @param time for all of them together
    */
-  void make(
-      List<Result> results, Duration time, Consumer<String> say) {
+  void make(List<Result> results, Duration time, Consumer<String> say) {
     List<Result> failed = results.stream().filter(it -> it.violation().isPresent()).toList();
     if (failed.isEmpty()) {
       return;
@@ -41,15 +39,16 @@ final class Diagnoses {
     var drift = new Drift(Suite.all());
     long end = System.nanoTime() + time.toNanos();
     for (Result result : failed) {
-      Duration share = Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
-      Options within =
-          options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
+      Duration share =
+          Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
+      Options within = options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
       Diagnosis diagnosis = drift.diagnose(result, within);
       byCheck.put(result.check().name(), diagnosis);
       if (!diagnosis.report().isEmpty()) {
         say.accept(
             "\ndiagnosis    %s\n%s  blames: %s"
-                .formatted(result.check().name(), diagnosis.report().indent(2), diagnosis.blames()));
+                .formatted(
+                    result.check().name(), diagnosis.report().indent(2), diagnosis.blames()));
       }
     }
   }

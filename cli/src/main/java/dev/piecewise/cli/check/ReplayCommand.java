@@ -1,18 +1,18 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.drift.Drift;
-import java.util.List;
-import java.util.stream.Stream;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.cli.Exit;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -1,11 +1,11 @@
 package dev.piecewise.store.coordinator.checks;
 
-import dev.piecewise.checker.Counterpart;
-import dev.piecewise.store.contracts.store.model.StoreModel;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.store.contracts.store.model.StoreModel;
 import java.util.List;
 import java.util.stream.Stream;
 

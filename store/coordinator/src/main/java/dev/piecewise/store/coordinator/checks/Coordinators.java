@@ -1,13 +1,13 @@
 package dev.piecewise.store.coordinator.checks;
 
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.model.Shards;
-import dev.piecewise.store.contracts.store.model.StoreModel;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.StoreModel;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.Settings;
 import java.time.Duration;

@@ -1,10 +1,9 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.contracts.shard.model.Shards;
-import dev.piecewise.checker.Counterpart;
-import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.store.contracts.shard.model.Shards;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,20 +1,19 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.contracts.shard.model.Shards;
-import dev.piecewise.store.contracts.ops.Slots;
-import java.util.TreeMap;
-import dev.piecewise.store.contracts.shard.model.ShardModel;
-import dev.piecewise.store.contracts.table.model.Tables;
-import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Settings;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The real participant as a piece, with settings small enough for a search to run into. */
 public final class Participants {
@@ -76,7 +75,8 @@ public final class Participants {
     var cells = new TreeMap<>(model.cells());
     cells.keySet().removeIf(key -> model.map().ownerOf(Slots.of(key)).shard() != model.shard());
     Contents rows = Contents.of(Participant.rowsOf(cells));
-    return real(model.map(), model.shard(), model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN)
+    return real(
+            model.map(), model.shard(), model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN)
         .and(Tables.model(owner.name(), owner.nodes(), rows))
         .hide(Table.REPLICA, Table.CLIENT);
   }

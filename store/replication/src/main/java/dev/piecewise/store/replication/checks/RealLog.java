@@ -1,15 +1,16 @@
 package dev.piecewise.store.replication.checks;
 
-import java.util.ArrayList;
 import dev.piecewise.checker.Counterpart;
-import dev.piecewise.machine.Crash;
 import dev.piecewise.checker.Event;
-import java.util.List;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.LogModel;
-import dev.piecewise.checker.Piece;
 import dev.piecewise.store.replication.Replica;
-import dev.piecewise.checker.View;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Watches real replicas that were put back for a {@link LogModel}. */
 final class RealLog implements Counterpart.Portrait {
   static final Counterpart COUNTERPART =

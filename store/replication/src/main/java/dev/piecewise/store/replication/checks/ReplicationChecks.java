@@ -1,7 +1,7 @@
 package dev.piecewise.store.replication.checks;
 
-import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Suite;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,21 +1,22 @@
 package dev.piecewise.store.table.checks;
 
-import dev.piecewise.store.table.Batch;
-import dev.piecewise.machine.Context;
-import dev.piecewise.store.table.Copying;
 import dev.piecewise.checker.Counterpart;
-import dev.piecewise.machine.Disk;
 import dev.piecewise.checker.Event;
-import java.util.List;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.Logs;
-import dev.piecewise.machine.Machine;
-import dev.piecewise.checker.Piece;
-import dev.piecewise.store.table.StoredTable;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.table.Batch;
+import dev.piecewise.store.table.Copying;
+import dev.piecewise.store.table.StoredTable;
 import dev.piecewise.store.table.TableReplica;
-import dev.piecewise.store.table.TableSettings;import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.table.TableSettings;
+import java.util.List;
 
 /** Watches real replicas that were put back for a {@link TableModel}. */
 final class RealTable implements Counterpart.Portrait {
@@ -38,8 +39,7 @@ final class RealTable implements Counterpart.Portrait {
   private static Piece onALogModel(TableModel model) {
     Contents opening = model.committed();
     Piece replicas =
-        Piece.real("table")
-            .bind(_ -> new Opened(opening), Table.REPLICA, Log.CLIENT, Copying.PEER);
+        Piece.real("table").bind(_ -> new Opened(opening), Table.REPLICA, Log.CLIENT, Copying.PEER);
     for (int node : model.nodes()) {
       replicas = replicas.start(Table.REPLICA.at(node, model.name()));
     }
@@ -74,7 +74,9 @@ final class RealTable implements Counterpart.Portrait {
     @Override
     public void start(Context context) {
       if (context.disk().get(StoredTable.POSITION_KEY) == null && !opening.rows().isEmpty()) {
-        context.disk().write(opening.rows().stream().map(it -> new Disk.Put(it.key(), it.value())).toList());
+        context
+            .disk()
+            .write(opening.rows().stream().map(it -> new Disk.Put(it.key(), it.value())).toList());
       }
       replica.start(context);
     }

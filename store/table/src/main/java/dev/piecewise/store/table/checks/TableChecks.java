@@ -1,12 +1,12 @@
 package dev.piecewise.store.table.checks;
 
-import dev.piecewise.checker.Counterpart;
 import static dev.piecewise.machine.Crash.EMPTY_DISK;
 import static dev.piecewise.machine.Crash.INTACT_DISK;
 import static dev.piecewise.machine.Crash.OLDER_DISK;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;

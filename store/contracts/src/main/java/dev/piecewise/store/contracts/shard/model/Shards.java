@@ -1,6 +1,5 @@
 package dev.piecewise.store.contracts.shard.model;
 
-import java.util.function.Supplier;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
@@ -11,6 +10,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The pieces that checks of shards, and of their coordinators, are put together from. */
 public final class Shards {
@@ -33,8 +33,7 @@ public final class Shards {
       addresses.add(Shard.at(node, shard));
       addresses.add(Fellow.at(node, shard));
     }
-    return Piece.model("shard model")
-        .share(new Recipe(map, shard, cells, aging), addresses);
+    return Piece.model("shard model").share(new Recipe(map, shard, cells, aging), addresses);
   }
 
   /** Stands in for every shard of a map, while time stands still. */

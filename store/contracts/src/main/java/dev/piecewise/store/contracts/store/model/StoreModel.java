@@ -1,6 +1,5 @@
 package dev.piecewise.store.contracts.store.model;
 
-import java.util.stream.Collectors;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

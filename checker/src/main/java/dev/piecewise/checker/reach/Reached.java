@@ -1,0 +1,105 @@
+package dev.piecewise.checker.reach;
+
+import dev.piecewise.checker.Onlooker;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.step.Emission;
+import dev.piecewise.checker.step.Envelope;
+import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.Reaction;
+import dev.piecewise.machine.Machine;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What the real machines of one check have taken, sent and marked. Thread-safe. */
+public final class Reached implements Onlooker {
+  /** The ways in which a piece can meet a kind of thing. */
+  public enum Verb {
+    TAKES,
+    SENDS,
+    IS_REMINDED_OF,
+    MARKS
+  }
+
+  /**
+   * @param kind the name of a class, that of an enum and its constant, or a mark
+   */
+  public record Item(String piece, Verb verb, String kind) {}
+
+  private record Notes(
+      Set<Object> taken, Set<Object> sent, Set<Object> reminders, Set<Object> marks) {
+    Notes() {
+      this(
+          ConcurrentHashMap.newKeySet(),
+          ConcurrentHashMap.newKeySet(),
+          ConcurrentHashMap.newKeySet(),
+          ConcurrentHashMap.newKeySet());
+    }
+  }
+
+  private final Map<String, Notes> byPiece = new ConcurrentHashMap<>();
+
+  /** This runs for every step of a search, so once a kind is known it only reads. */
+  @Override
+  public void handled(Part part, Class<?> machine, Input input, Reaction reaction) {
+    if (part.model() || machine == Machine.class) {
+      return;
+    }
+    Notes notes = byPiece.get(part.name());
+    notes = notes != null ? notes : byPiece.computeIfAbsent(part.name(), _ -> new Notes());
+    switch (input) {
+      case Input.Deliver(Envelope envelope) -> note(notes.taken, kindOf(envelope.message()));
+      case Input.Duplicate(Envelope envelope) -> note(notes.taken, kindOf(envelope.message()));
+      default -> {}
+    }
+    if (reaction.reminder != null) {
+      note(notes.reminders, kindOf(reaction.reminder));
+    }
+    for (Emission emission : reaction.emissions) {
+      if (emission.envelope() != null) {
+        note(notes.sent, kindOf(emission.envelope().message()));
+      }
+    }
+    for (String mark : reaction.marks) {
+      note(notes.marks, mark);
+    }
+  }
+
+  private static Object kindOf(Object value) {
+    return value instanceof Enum<?> ? value : value.getClass();
+  }
+
+  private static void note(Set<Object> known, Object kind) {
+    if (!known.contains(kind)) {
+      known.add(kind);
+    }
+  }
+
+  public Set<Item> items() {
+    var items = new HashSet<Item>();
+    byPiece.forEach(
+        (piece, notes) ->
+            Map.of(
+                    Verb.TAKES,
+                    notes.taken,
+                    Verb.SENDS,
+                    notes.sent,
+                    Verb.IS_REMINDED_OF,
+                    notes.reminders,
+                    Verb.MARKS,
+                    notes.marks)
+                .forEach(
+                    (verb, kinds) ->
+                        kinds.forEach(kind -> items.add(new Item(piece, verb, nameOf(kind))))));
+    return items;
+  }
+
+  static String nameOf(Object kind) {
+    return switch (kind) {
+      case Class<?> type -> type.getName();
+      case Enum<?> constant -> constant.getDeclaringClass().getName() + "$" + constant.name();
+      default -> kind.toString();
+    };
+  }
+}
