@@ -44,7 +44,7 @@ final class PuttingBack {
 
   /** Empty if the check has no model that stands for a real piece. */
   Optional<Finding> run() {
-    for (Optional<Cast.Change> next; (next = cast.next(counterparts)).isPresent(); ) {
+    for (var next = cast.next(counterparts); next.isPresent(); next = cast.next(counterparts)) {
       Cast.Change change = next.get();
       if (!change.direct() && !recurred) {
         break;
