@@ -49,7 +49,7 @@ public final class Coordinator implements Machine<Object> {
     switch (message) {
       case Store.Request request -> jobs.admit(request, context);
       case Shard.Reply reply -> hear(reply, context);
-      case ShardMap map -> adopt(map, context);
+      case ShardMap map -> adopt(routes.map().with(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);
     }
     tickWhileBusy(context);
@@ -71,12 +71,8 @@ public final class Coordinator implements Machine<Object> {
       case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);
       case Shard.Sealed(long below) -> attempts.sealed(below);
       case Shard.Overloaded(int shard) -> routes.pause(shard);
-      case Shard.NotOwner(int shard, long epoch) -> {
-        if (epoch > routes.map().epoch()) {
-          context.mark("map is stale");
-          routes.pause(shard);
-        }
-      }
+      case Shard.Rerouted(ShardMap.Range route) -> adopt(routes.map().with(route), context);
+      case Shard.Relocated(ShardMap.Owner owner) -> adopt(routes.map().with(owner), context);
       case Shard.Leader hint -> {
         if (routes.hear(hint, context)) {
           context.mark("found a leader");
@@ -87,9 +83,11 @@ public final class Coordinator implements Machine<Object> {
   }
 
   private void adopt(ShardMap map, Context context) {
-    if (map.epoch() > routes.map().epoch()) {
+    ShardMap former = routes.map();
+    if (!map.equals(former)) {
+      context.mark("map is stale");
       routes.adopt(map);
-      jobs.recut(context);
+      jobs.reroute(former, context);
     }
   }
 

@@ -4,7 +4,6 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Optional;
 
 /** What a command means, as questions to the shards. It knows nothing of delays or conflicts. */
@@ -21,7 +20,7 @@ interface Errand {
   }
 
   /** The next question. It is asked again if its round comes to nothing. */
-  Question ask(ShardMap map, Context context);
+  Question ask(Context context);
 
   /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
   Optional<Answer> learn(Shard.Reply reply);

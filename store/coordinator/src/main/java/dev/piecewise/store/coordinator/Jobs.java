@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,7 +50,7 @@ final class Jobs {
       giveUp(job, false, context);
       return;
     }
-    Question question = job.errand.ask(routes.map(), context);
+    Question question = job.errand.ask(context);
     Attempt attempt = attempts.next(context);
     Round round = Round.of(question, attempt, job.age, routes.map(), context.self(Shard.CLIENT));
     List<Round.Call> calls = round.unanswered();
@@ -147,16 +148,30 @@ final class Jobs {
     startParked(context);
   }
 
-  /** Parts cut by an old map may fit no shard now, so each attempt is ended and cut again. */
-  void recut(Context context) {
+  /**
+   * Follows the slots that have a new owner. A ballot goes on there, since its vote may be cast
+   * already; the owner refuses a part that no longer fits. A query is simply cut anew.
+   */
+  void reroute(ShardMap former, Context context) {
     for (Job job : List.copyOf(running.values())) {
+      List<Round.Call> calls = job.round.unanswered();
       if (job.round instanceof Ballot) {
-        withdraw(job, context);
-      } else {
+        send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
+      } else if (wasSplit(calls.getFirst().slot(), former)) {
         endRound(job);
         start(job, context);
       }
     }
+  }
+
+  private boolean changedHands(int slot, ShardMap former) {
+    return former.ownerOf(slot).shard() != routes.map().ownerOf(slot).shard();
+  }
+
+  /** Whether the shard that had this slot has lost any. */
+  private boolean wasSplit(int slot, ShardMap former) {
+    int shard = former.ownerOf(slot).shard();
+    return !routes.map().slotsOf(shard).equals(former.slotsOf(shard));
   }
 
   private void withdraw(Job job, Context context) {

@@ -9,7 +9,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,7 +34,7 @@ final class Once implements Errand {
   }
 
   @Override
-  public Question ask(ShardMap map, Context context) {
+  public Question ask(Context context) {
     var claim = new Claim(transaction.id(), proposed);
     late =
         transaction.untilMillis() != RunOnce.NO_DEADLINE
@@ -77,7 +76,7 @@ final class Once implements Errand {
         new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED);
 
     @Override
-    public Question ask(ShardMap map, Context context) {
+    public Question ask(Context context) {
       return new Question.LookUp(new Claim(id, ANY));
     }
 

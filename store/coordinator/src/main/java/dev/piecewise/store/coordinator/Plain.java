@@ -6,14 +6,13 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 import java.util.Optional;
 
 /** A transaction without an id. */
 record Plain(List<Op> ops) implements Errand {
   @Override
-  public Question ask(ShardMap map, Context context) {
+  public Question ask(Context context) {
     return new Question.Commit(Optional.empty(), ops);
   }
 

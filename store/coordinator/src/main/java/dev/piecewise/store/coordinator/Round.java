@@ -32,7 +32,8 @@ interface Round {
           read(attempt, new Part(Optional.of(claim), List.of()), self);
       case Question.Page(long cursor, int limit) ->
           new Query(attempt, Cursors.slotOf(cursor), new Shard.Scan(attempt, cursor, limit, self));
-      case Question.Count(int slot) -> new Query(attempt, slot, new Shard.Count(attempt, self));
+      case Question.Count(int slot) ->
+          new Query(attempt, slot, new Shard.Count(attempt, slot, self));
     };
   }
 

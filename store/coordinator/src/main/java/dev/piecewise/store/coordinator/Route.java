@@ -65,10 +65,15 @@ final class Route {
     return searchTicks > 0 || vouchedTicks > 0 || pausedTicks > 0;
   }
 
+  /** What was sent to a replica that is gone is lost, so the next leader must hear it again. */
   void moveTo(ShardMap.Owner newOwner) {
+    boolean left =
+        owner.nodes().contains(leader.node()) && !newOwner.nodes().contains(leader.node());
     owner = newOwner;
-    if (!owner.nodes().contains(leader.node())) {
+    if (left) {
       leader = leader.on(owner.nodes().getFirst());
+      denied = true;
+      searchTicks = 1;
     }
   }
 

@@ -38,6 +38,7 @@ final class Routes {
       byShard.put(owner.shard(), route);
     }
     troubled.retainAll(byShard.keySet());
+    byShard.values().forEach(this::watch);
   }
 
   Route of(int slot) {

@@ -2,12 +2,13 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,7 @@ final class Sweeps {
     }
 
     @Override
-    public Question ask(ShardMap map, Context context) {
+    public Question ask(Context context) {
       return new Question.Page(cursor, limit);
     }
 
@@ -57,29 +58,26 @@ final class Sweeps {
     }
   }
 
-  /** Adds up the shards' counts, and starts again if the slots are dealt anew meanwhile. */
+  /**
+   * Adds up the shards' counts. Splits only ever add boundaries, so the slot after one shard's
+   * count is always the first of another's, and no slot is counted twice.
+   */
   static final class Count implements Errand {
-    private long epoch;
-    private List<ShardMap.Owner> owners = List.of();
-    private int counted;
+    private int slot;
     private long keys;
 
     @Override
-    public Question ask(ShardMap map, Context context) {
-      if (owners.isEmpty() || epoch != map.epoch()) {
-        epoch = map.epoch();
-        owners = map.owners();
-        counted = 0;
-        keys = 0;
-      }
-      return new Question.Count(map.rangesOf(owners.get(counted).shard()).getFirst().first());
+    public Question ask(Context context) {
+      return new Question.Count(slot);
     }
 
     @Override
     public Optional<Answer> learn(Shard.Reply reply) {
-      keys += ((Shard.Counted) reply).keys();
-      counted++;
-      return counted < owners.size() ? Optional.empty() : Optional.of(new Answer.Size(keys));
+      var counted = (Shard.Counted) reply;
+      Require.ofSender(counted.slots().first() == slot, "shards are never joined");
+      keys += counted.keys();
+      slot = counted.slots().last() + 1;
+      return slot < Slots.COUNT ? Optional.empty() : Optional.of(new Answer.Size(keys));
     }
   }
 
@@ -95,7 +93,7 @@ final class Sweeps {
     }
 
     @Override
-    public Question ask(ShardMap map, Context context) {
+    public Question ask(Context context) {
       return deletes.isEmpty()
           ? new Question.Page(cursor, pageKeys)
           : new Question.Commit(Optional.empty(), deletes);

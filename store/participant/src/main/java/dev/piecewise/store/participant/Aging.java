@@ -65,7 +65,7 @@ final class Aging {
         old.add(row.key());
       }
     }
-    sweepFrom = page.size() < pageRows ? null : page.getLast().key().concat(Bytes.of("\0"));
+    sweepFrom = page.size() < pageRows ? null : RowKeys.after(page.getLast().key());
     if (sweepFrom != null) {
       // A sweep that finds mostly garbage has fallen behind, and hurries.
       boolean behind = 2 * old.size() > page.size();
@@ -76,6 +76,9 @@ final class Aging {
 
   void expire(Task.Expiry expiry, Context context) {
     for (Bytes row : expiry.rows()) {
+      if (!desk.estate.owns(RowKeys.slotIn(row))) {
+        continue;
+      }
       switch (desk.workspace.get(row)) {
         case Stored.Recorded id -> expireId(row, id, context);
         case Stored.Data(Cell cell) -> expireDeletion(row, cell, context);

@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.HashMap;
@@ -97,7 +98,7 @@ final class Decisions {
     }
     // A deposed leader may have declined what its successor voted for.
     if (commit && desk.workspace.vote(attempt).orElseThrow() instanceof Vote.Yes) {
-      desk.keyspace.commit(holder.ticket.part, holder.voter);
+      commit(holder, context);
     }
     desk.outbox.delete(RowKeys.undecided(holder.seat));
     desk.outbox.endOfStep(context);
@@ -139,6 +140,17 @@ final class Decisions {
     }
   }
 
+  /** After a split, the shard on its other side commits the rest of the part. */
+  private void commit(Holder holder, Context context) {
+    Span owned = desk.estate.slots();
+    if (holder.ticket.slotOutside(owned).isEmpty()) {
+      desk.keyspace.commit(holder.ticket.part, holder.voter);
+    } else {
+      context.mark("committed across a split");
+      holder.ticket.part.within(owned).ifPresent(own -> desk.keyspace.commit(own, holder.voter));
+    }
+  }
+
   private Holder hold(Ticket ticket, Judge voter, int seat) {
     var holder = new Holder(ticket, voter, seat, patience.beforeResolving());
     holders.put(ticket.attempt, holder);
@@ -157,7 +169,7 @@ final class Decisions {
       if (slot != ticket.part.slot() && !holder.stances.containsKey(slot)) {
         var resolve =
             new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, context.self(Fellow.SHARD));
-        ShardMap.Owner fellow = desk.map.ownerOf(slot);
+        ShardMap.Owner fellow = desk.estate.map().ownerOf(slot);
         for (int node : fellow.nodes()) {
           desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);
         }

@@ -3,23 +3,24 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.SlotMarks;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
  *
  * <p>Each period, the shard seals the stamps that it had seen a period ago, and asks every other
- * shard to do the same. Once all of them, and it too, have nothing undecided below the seal, the
- * votes there go. No clock is read: the timer only decides how late an honest attempt may be.
+ * shard to do the same. Once no slot has anything undecided below the seal, the votes there go. It
+ * counts slots and not shards, so a child that it has not heard of is not overlooked. No clock is
+ * read: the timer only decides how late an honest attempt may be.
  */
 final class Forgetting {
   private final Desk desk;
   private final Decisions decisions;
   private final Duration period;
-  private final Map<Integer, Long> fellowsSettledBelow = new HashMap<>();
+  private final SlotMarks settledBelow = new SlotMarks();
   private Stored.Watermarks marks = new Stored.Watermarks(0, 0, 0);
 
   /** What will be sealed when the timer fires, or 0 while it is not set. */
@@ -64,35 +65,41 @@ final class Forgetting {
   void asked(Fellow.Seal seal) {
     raise(0, seal.below(), 0);
     if (decisions.oldestStamp() >= seal.below()) {
-      desk.outbox.sendOnceDurable(seal.asker(), new Fellow.Settled(desk.shard, seal.below()));
+      desk.outbox.sendOnceDurable(
+          seal.asker(), new Fellow.Settled(desk.estate.slots(), seal.below()));
     }
+    desk.estate.reroute(seal.slot(), seal.asker());
   }
 
   void heard(Fellow.Settled settled) {
-    fellowsSettledBelow.merge(settled.shard(), settled.below(), Math::max);
+    settledBelow.raise(settled.slots(), settled.below());
   }
 
   void periodEnded(Context context) {
-    var seal = new Fellow.Seal(nextSeal, context.self(Fellow.SHARD));
+    Span owned = desk.estate.slots();
     // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
-    long allSettledBelow = Math.min(lastSeal, decisions.oldestStamp());
+    long allSettledBelow =
+        Math.min(Math.min(lastSeal, decisions.oldestStamp()), settledBelow.leastOutside(owned));
     lastSeal = nextSeal;
     nextSeal = 0;
-    for (ShardMap.Owner fellow : desk.map.owners()) {
-      long settledBelow = fellowsSettledBelow.getOrDefault(fellow.shard(), 0L);
-      if (fellow.shard() != desk.shard && settledBelow < seal.below()) {
-        allSettledBelow = Math.min(allSettledBelow, settledBelow);
-        for (int node : fellow.nodes()) {
-          desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
-        }
-      }
+    for (ShardMap.Range range : desk.estate.map().ranges()) {
+      range.slots().without(owned).forEach(slots -> askToSeal(slots, range.owner(), context));
     }
     if (allSettledBelow > marks.forgottenBelow()) {
       context.mark("forgot votes");
       desk.outbox.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
     }
-    raise(allSettledBelow, seal.below(), 0);
+    raise(allSettledBelow, lastSeal, 0);
+  }
+
+  private void askToSeal(Span slots, ShardMap.Owner fellow, Context context) {
+    if (settledBelow.leastIn(slots) < lastSeal) {
+      var seal = new Fellow.Seal(lastSeal, slots.last(), context.self(Fellow.SHARD));
+      for (int node : fellow.nodes()) {
+        desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
+      }
+    }
   }
 
   private void raise(long forgottenBelow, long sealedBelow, long votedBelow) {

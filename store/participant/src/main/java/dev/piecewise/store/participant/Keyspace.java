@@ -14,6 +14,9 @@ final class Keyspace {
   private Judge judge;
   private long keys;
 
+  /** Null unless a split is counting the keys that it copies. */
+  private Copy copy;
+
   Keyspace(Workspace workspace, Outbox outbox, int generationsKept) {
     this.workspace = workspace;
     this.outbox = outbox;
@@ -35,6 +38,17 @@ final class Keyspace {
 
   long keys() {
     return keys;
+  }
+
+  void reportTo(Copy counting) {
+    copy = counting;
+  }
+
+  /** Lets go of the keys that a child has counted as its own. */
+  void part(long keysGiven) {
+    copy = null;
+    keys -= keysGiven;
+    outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
   }
 
   Vote vote(Part part) {
@@ -67,7 +81,11 @@ final class Keyspace {
 
   private void write(Bytes key, Cell cell) {
     Bytes row = RowKeys.data(key);
-    keys += (cell.isPresent() ? 1 : 0) - (workspace.cellIn(row).isPresent() ? 1 : 0);
+    int delta = (cell.isPresent() ? 1 : 0) - (workspace.cellIn(row).isPresent() ? 1 : 0);
+    keys += delta;
+    if (copy != null && delta != 0) {
+      copy.expect(outbox.nextWrite(), row, delta);
+    }
     workspace.put(row, new Stored.Data(cell));
     if (!cell.isPresent()) {
       outbox.put(RowKeys.deletion(key), new Stored.Deletion(judge.generation()));

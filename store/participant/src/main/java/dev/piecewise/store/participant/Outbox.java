@@ -7,14 +7,15 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A reign's writes, and the messages that wait for them. A leader may be deposed without knowing
@@ -57,16 +58,40 @@ final class Outbox {
   }
 
   void put(Bytes row, Stored value) {
-    change(row, new Disk.Put(row, value), value.approximateBytes());
+    change(new Disk.Put(row, value));
   }
 
   void delete(Bytes row) {
-    change(row, new Disk.Delete(row), 0);
+    change(new Disk.Delete(row));
   }
 
-  /** Deletes a range of rows, which must never be written again. */
+  /** Deletes a range of rows, which must not be written again before the next {@link #flush}. */
   void deleteRange(Bytes from, Bytes to) {
-    change(to, new Disk.DeleteRange(from, to), 0);
+    change(new Disk.DeleteRange(from, to));
+  }
+
+  void change(Disk.Change change) {
+    open.changes.put(RowKeys.of(change), change);
+    weigh(Sizes.of(change));
+  }
+
+  /** The changes that the table has yet to acknowledge, in order. */
+  List<Disk.Change> uncommitted() {
+    var changes = new ArrayList<Disk.Change>();
+    for (Round round : sent) {
+      if (round.write > writesDone) {
+        changes.addAll(round.changes.values());
+      }
+    }
+    changes.addAll(open.changes.values());
+    return changes;
+  }
+
+  /** Whether this message is still waiting to leave. */
+  boolean isHolding(Object message) {
+    return Stream.concat(sent.stream(), Stream.of(open))
+        .flatMap(round -> round.letters.stream())
+        .anyMatch(letter -> letter.message().equals(message));
   }
 
   /** The number of the write that takes the changes made now. */
@@ -128,14 +153,14 @@ final class Outbox {
     release(context);
   }
 
-  /** Returns the rows of the write that is now committed. */
-  Collection<Bytes> written(long number, Context context) {
+  /** Returns the changes of the write that is now committed, by row. */
+  Map<Bytes, Disk.Change> written(long number, Context context) {
     Require.ofSender(number == writesDone + 1, "writes are acknowledged in order");
     writesDone = number;
     for (Round round : sent) {
       if (round.write == number) {
         release(context);
-        return round.changes.keySet();
+        return round.changes;
       }
     }
     throw new UnexpectedInput("only writes that were sent are acknowledged");
@@ -144,11 +169,6 @@ final class Outbox {
   void confirmed(long number, Context context) {
     confirmsDone = Math.max(confirmsDone, number);
     release(context);
-  }
-
-  private void change(Bytes row, Disk.Change change, int valueBytes) {
-    open.changes.put(row, change);
-    weigh(row.length() + valueBytes);
   }
 
   private void weigh(int moreBytes) {

@@ -2,13 +2,16 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -17,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +32,7 @@ import java.util.TreeMap;
 public final class Participant implements Machine<Object> {
   /** What a participant serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Shard.REPLICA, Fellow.SHARD, Table.CLIENT);
+      List.of(Shard.REPLICA, Fellow.SHARD, Resharding.SHARD, Handover.PEER, Table.CLIENT);
 
   /** The types that a participant puts in its table. */
   public static final List<Class<?>> STORED = List.of(Stored.class);
@@ -43,23 +47,28 @@ public final class Participant implements Machine<Object> {
    */
   public record Status(boolean serving, int undecided, int inDoubt, int waiting) {}
 
-  private final ShardMap map;
   private final int shard;
+  private final Optional<Span> foundedWith;
   private final Settings settings;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
 
-  /** What came while the reign was not yet serving. */
+  /** What came while the reign was not yet ready for it. */
   private final Deque<Object> early = new ArrayDeque<>();
+
+  /** Only what others have said. A reign adds the shard's own splits, which it may yet lose. */
+  private ShardMap map;
 
   private int leader = Shard.NO_LEADER;
 
   /** Null while following. */
   private Reign reign;
 
-  public Participant(ShardMap map, int shard, Settings settings) {
-    this.map = map;
+  /** Takes the map with which the cluster was founded, never a later one. */
+  public Participant(ShardMap founding, int shard, Settings settings) {
+    map = founding;
+    foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
     this.settings = settings;
   }
@@ -73,6 +82,13 @@ public final class Participant implements Machine<Object> {
     return rows;
   }
 
+  /** The slot that a row of a participant's table belongs to, if it belongs to one. */
+  public static OptionalInt slotOf(Disk.Row row) {
+    return RowKeys.ownedWith(Span.ALL).stream().anyMatch(rows -> rows.contains(row.key()))
+        ? OptionalInt.of(RowKeys.slotIn(row.key()))
+        : OptionalInt.empty();
+  }
+
   public Status status() {
     return reign == null ? new Status(false, 0, 0, 0) : reign.status();
   }
@@ -83,13 +99,17 @@ public final class Participant implements Machine<Object> {
       hearTable(reply, context);
       return;
     }
+    if (learnsFrom(message)) {
+      return;
+    }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < settings.limits().clientsAdvised()) {
       clients.add(client.get());
     }
     if (reign == null) {
       client.ifPresent(it -> advise(it, context));
-    } else if (reign.isServing()) {
+      adviseFellow(message, context);
+    } else if (reign.isReadyFor(message)) {
       serve(message, context);
     } else if (early.size() < settings.limits().requests()) {
       early.add(message);
@@ -105,7 +125,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.Lead(long number) -> {
         changeLeader(context.self().node(), context);
-        reign = new Reign(new Desk(map, shard, number, settings), settings);
+        reign = new Reign(new Desk(shard, foundedWith, map, number, settings), settings);
         reign.begin(context);
       }
       case Table.Follow(int node) ->
@@ -117,12 +137,39 @@ public final class Participant implements Machine<Object> {
       }
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
-      case Table.MembersChanged _ -> throw new UnexpectedInput("members change only on request");
+      case Table.MembersChanged changed -> reign.membersChanged(changed.members(), context);
       case Table.Rows rows -> {
         reign.found(Question.withId(rows.id()), rows.rows(), context);
-        while (reign.isServing() && !early.isEmpty()) {
-          serve(early.removeFirst(), context);
-        }
+        serveEarly(context);
+      }
+    }
+  }
+
+  /** Returns whether the message was news of the map, which is for leaders and followers alike. */
+  private boolean learnsFrom(Object message) {
+    ShardMap known =
+        switch (message) {
+          case Resharding.Chart(ShardMap news) -> map.with(news);
+          case Fellow.Rerouted(ShardMap.Range route) -> map.with(route);
+          case Fellow.Relocated(ShardMap.Owner owner) -> map.with(owner);
+          default -> null;
+        };
+    if (known != null && !known.equals(map)) {
+      map = known;
+      if (reign != null) {
+        reign.learn(map);
+      }
+    }
+    return known != null;
+  }
+
+  private void serveEarly(Context context) {
+    for (int left = early.size(); left > 0; left--) {
+      Object message = early.removeFirst();
+      if (reign.isReadyFor(message)) {
+        serve(message, context);
+      } else {
+        early.add(message);
       }
     }
   }
@@ -131,6 +178,8 @@ public final class Participant implements Machine<Object> {
     switch (message) {
       case Shard.Request request -> reign.take(request, context);
       case Fellow.Message fromFellow -> reign.take(fromFellow, context);
+      case Resharding.Order order -> reign.take(order, context);
+      case Handover.Message fromKin -> reign.take(fromKin, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }
   }
@@ -151,6 +200,23 @@ public final class Participant implements Machine<Object> {
 
   private void advise(Ref<Shard.Reply> client, Context context) {
     context.send(client, new Shard.Leader(shard, context.self().node(), leader));
+    relocation().ifPresent(owner -> context.send(client, new Shard.Relocated(owner)));
+  }
+
+  private void adviseFellow(Object message, Context context) {
+    if (message instanceof Fellow.Resolve resolve) {
+      relocation().ifPresent(owner -> context.send(resolve.asker(), new Fellow.Relocated(owner)));
+    }
+  }
+
+  /** A replica that a move has left behind never hears of a leader again. */
+  private Optional<ShardMap.Owner> relocation() {
+    return leader != Shard.NO_LEADER
+        ? Optional.empty()
+        : map.rangesOf(shard).stream()
+            .map(ShardMap.Range::owner)
+            .filter(owner -> owner.epoch() > ShardMap.FOUNDING)
+            .findFirst();
   }
 
   private static Optional<Ref<Shard.Reply>> clientOf(Object message) {

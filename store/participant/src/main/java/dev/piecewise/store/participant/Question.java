@@ -9,7 +9,8 @@ enum Question {
   LOAD,
   BODIES,
   SCAN,
-  SWEEP;
+  SWEEP,
+  COPY;
 
   private static final Question[] BY_ID = values();
 

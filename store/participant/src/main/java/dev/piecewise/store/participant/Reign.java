@@ -1,14 +1,19 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.BrokenPromise;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A leader, from the table's word that it leads until the table's word that it does not. */
@@ -18,6 +23,9 @@ final class Reign {
   private final Forgetting forgetting;
   private final Voting voting;
   private final Surveys surveys;
+  private final Splitting splitting;
+  private final Inheriting inheriting;
+  private final Moving moving;
   private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
@@ -35,27 +43,33 @@ final class Reign {
     forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
     voting = new Voting(desk, decisions, forgetting, settings.patience());
     surveys = new Surveys(desk, decisions, pageRows);
+    splitting = new Splitting(desk, voting, settings.copying());
+    inheriting = new Inheriting(desk);
+    moving = new Moving(desk);
     aging = settings.retention().map(it -> new Aging(desk, it, pageRows));
     patrolPeriod = settings.patience().patrol();
   }
 
   void begin(Context context) {
-    Ref<Table.Request> table = context.self(Table.REPLICA);
-    var summary = List.of(RowKeys.WATERMARKS, RowKeys.GENERATION, RowKeys.CENSUS);
-    context.send(table, new Table.Read(desk.reign, Question.SUMMARY.id(), summary));
-    context.send(
-        table,
-        new Table.Scan(
-            desk.reign,
-            Question.UNDECIDED.id(),
-            RowKeys.UNDECIDED_FROM,
-            RowKeys.UNDECIDED_TO,
-            Integer.MAX_VALUE));
+    firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
   }
 
-  /** Whether every lock that earlier leaders granted is held again. Requests must wait for it. */
+  /** Whether it owns slots, and holds every lock again that earlier leaders granted. */
   boolean isServing() {
-    return undecidedScanned && recoveriesLeft == 0;
+    return isRecovered() && desk.estate.ownsAny();
+  }
+
+  /** A child's clients learn of it just before it has its slots. They wait for them here. */
+  boolean isReadyFor(Object message) {
+    boolean needsNoSlots =
+        message instanceof Handover.Message
+            || message instanceof Resharding.Move
+            || message instanceof Resharding.Weigh;
+    return needsNoSlots ? isRecovered() : isServing();
+  }
+
+  void learn(ShardMap news) {
+    desk.estate.learn(news);
   }
 
   Participant.Status status() {
@@ -72,13 +86,12 @@ final class Reign {
         decisions.decide(decide.attempt(), decide.commit(), context);
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {
-        if (accepts(client, desk.owns(slot), desk.admission.hasRoomToResolve(), context)) {
+        if (accepts(client, slot, desk.admission.hasRoomToResolve(), context)) {
           start(new Task.Challenge(attempt, slot, true, client), context);
         }
       }
-      case Shard.Scan scan ->
-          survey(scan, scan.client(), desk.owns(Cursors.slotOf(scan.cursor())), context);
-      case Shard.Count count -> survey(count, count.client(), true, context);
+      case Shard.Scan scan -> survey(scan, scan.client(), Cursors.slotOf(scan.cursor()), context);
+      case Shard.Count count -> survey(count, count.client(), count.slot(), context);
       case Shard.Probe(var client) -> {
         int node = context.self().node();
         context.send(client, new Shard.Leader(desk.shard, node, node));
@@ -90,7 +103,7 @@ final class Reign {
   void take(Fellow.Message message, Context context) {
     switch (message) {
       case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) -> {
-        if (desk.owns(slot) && desk.admission.hasRoomToResolve()) {
+        if (desk.admission.hasRoomToResolve()) {
           start(new Task.Challenge(attempt, slot, insists, asker), context);
         }
       }
@@ -101,28 +114,62 @@ final class Reign {
       }
       case Fellow.Resolved resolved -> decisions.heard(resolved, context);
       case Fellow.Settled settled -> forgetting.heard(settled);
+      case Fellow.Rerouted _, Fellow.Relocated _ -> {}
     }
     moveOn(context);
   }
 
+  void take(Resharding.Order order, Context context) {
+    if (!desk.admission.hasRoomToResolve()) {
+      return;
+    }
+    switch (order) {
+      case Resharding.Move move -> moving.take(move, context);
+      case Resharding.Split split -> splitting.take(split, context);
+      case Resharding.CallOff off -> splitting.callOff(off.epoch(), off.director(), context);
+      case Resharding.Weigh(var director) -> desk.outbox.sendOnceDurable(director, weight(context));
+      case Resharding.Chart _ -> {}
+    }
+    moveOn(context);
+  }
+
+  void take(Handover.Message message, Context context) {
+    if (message instanceof Handover.Receipt receipt) {
+      splitting.take(receipt, context);
+    } else if (inheriting.take((Handover.Parcel) message, context)) {
+      context.mark("inherited slots");
+      undecidedScanned = false;
+      firstQueries().forEach(it -> desk.outbox.sendOnceDurable(context.self(Table.REPLICA), it));
+    }
+    moveOn(context);
+  }
+
+  void membersChanged(List<Integer> members, Context context) {
+    moving.changed(members, context);
+  }
+
   void written(long number, Context context) {
-    desk.workspace.written(number, desk.outbox.written(number, context));
-    desk.bodies.advance(context);
+    Map<Bytes, Disk.Change> changes = desk.outbox.written(number, context);
+    desk.workspace.written(number, changes.keySet());
+    splitting.written(number, changes.values());
+    moving.written(number, context);
+    moveOn(context);
   }
 
   void confirmed(long number, Context context) {
     desk.outbox.confirmed(number, context);
-    desk.bodies.advance(context);
+    moveOn(context);
   }
 
   void found(Question question, List<Disk.Row> rows, Context context) {
     switch (question) {
-      case SUMMARY -> recoverSummary(rows);
+      case SUMMARY -> recoverSummary(rows, context);
       case UNDECIDED -> recoverUndecided(rows, context);
       case LOAD -> desk.workspace.loaded(rows).forEach(task -> runOrFetch(task, context));
       case BODIES -> desk.bodies.fetched(rows, context).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
+      case COPY -> splitting.scanned(rows);
     }
     moveOn(context);
   }
@@ -134,37 +181,45 @@ final class Reign {
       case FORGET_VOTES -> forgetting.periodEnded(context);
       case GROW_OLDER -> aging.orElseThrow().growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
+      case COPY_PAGE -> splitting.askForPage(context);
+      case RESEND_PARCEL -> splitting.overdue(context);
     }
     moveOn(context);
   }
 
   private void admit(Ticket ticket, Context context) {
-    boolean owned = true;
-    for (Need need : ticket.needs) {
-      owned &= desk.owns(RowKeys.slotIn(need.row()));
-    }
-    if (accepts(ticket.client, owned, desk.admission.hasRoomForNewWork(), context)) {
+    boolean room = desk.admission.hasRoomForNewWork() && (ticket.isRead() || !splitting.isBehind());
+    if (accepts(ticket.client, RowKeys.slotIn(ticket.rows().getFirst()), room, context)) {
       desk.admission.begin(ticket);
       voting.expect(ticket);
       start(ticket, context);
     }
   }
 
-  private void survey(
-      Shard.Request request, Ref<Shard.Reply> client, boolean owned, Context context) {
-    if (accepts(client, owned, surveys.hasRoom() && desk.admission.hasRoomForNewWork(), context)) {
+  private void survey(Shard.Request request, Ref<Shard.Reply> client, int slot, Context context) {
+    if (accepts(client, slot, surveys.hasRoom() && desk.admission.hasRoomForNewWork(), context)) {
       surveys.add(request);
     }
   }
 
-  private boolean accepts(Ref<Shard.Reply> client, boolean owned, boolean room, Context context) {
-    if (!owned) {
-      context.send(client, new Shard.NotOwner(desk.shard, desk.map.epoch()));
+  private boolean accepts(Ref<Shard.Reply> client, int slot, boolean room, Context context) {
+    boolean owned = desk.estate.owns(slot);
+    if (!owned && desk.admission.hasRoomToResolve()) {
+      desk.estate.reroute(slot, client);
     } else if (!room) {
       context.mark("overloaded");
       context.send(client, new Shard.Overloaded(desk.shard));
     }
     return owned && room;
+  }
+
+  private Resharding.Weight weight(Context context) {
+    return new Resharding.Weight(
+        desk.shard,
+        context.self().node(),
+        desk.estate.ownsAny() ? Optional.of(desk.estate.slots()) : Optional.empty(),
+        desk.keyspace.keys(),
+        splitting.keysCopied());
   }
 
   private void start(Task task, Context context) {
@@ -192,20 +247,41 @@ final class Reign {
     }
   }
 
-  private void recoverSummary(List<Disk.Row> rows) {
+  private List<Table.Request> firstQueries() {
+    return List.of(
+        new Table.Read(desk.reign, Question.SUMMARY.id(), RowKeys.SUMMARY),
+        new Table.Scan(
+            desk.reign,
+            Question.UNDECIDED.id(),
+            RowKeys.UNDECIDED_FROM,
+            RowKeys.UNDECIDED_TO,
+            Integer.MAX_VALUE));
+  }
+
+  private boolean isRecovered() {
+    return undecidedScanned && recoveriesLeft == 0;
+  }
+
+  private void recoverSummary(List<Disk.Row> rows, Context context) {
     for (Disk.Row row : rows) {
-      if (row.value() instanceof Stored.Watermarks watermarks) {
-        forgetting.recover(watermarks);
-      } else if (row.value() instanceof Stored.Generation generation) {
-        desk.keyspace.recover(generation);
-      } else {
-        desk.keyspace.recover((Stored.Census) row.value());
+      switch (row.value()) {
+        case Stored.Watermarks watermarks -> forgetting.recover(watermarks);
+        case Stored.Generation generation -> desk.keyspace.recover(generation);
+        case Stored.Census census -> desk.keyspace.recover(census);
+        case Stored.Deed deed -> desk.estate.recover(deed);
+        case Stored.Bequest bequest -> splitting.recover(bequest, context);
+        case Stored.Inheritance inheritance -> inheriting.recover(inheritance);
+        case Stored.LatestMove move -> moving.recover(move);
+        default -> throw new BrokenPromise("the summary has only rows of its own kinds");
       }
     }
   }
 
   private void recoverUndecided(List<Disk.Row> rows, Context context) {
     undecidedScanned = true;
+    if (!desk.estate.ownsAny()) {
+      return;
+    }
     recoveriesLeft = rows.size();
     for (Disk.Row row : rows) {
       var undecided = (Stored.Undecided) row.value();
@@ -238,6 +314,7 @@ final class Reign {
    * Follows every input: lets go whoever may go now, and sets the timers that there is work for.
    */
   private void moveOn(Context context) {
+    splitting.advance(context);
     voting.advance(context);
     surveys.advance(context);
     desk.bodies.advance(context);

@@ -6,5 +6,7 @@ enum Reminder {
   PATROL,
   FORGET_VOTES,
   GROW_OLDER,
-  SWEEP
+  SWEEP,
+  COPY_PAGE,
+  RESEND_PARCEL
 }

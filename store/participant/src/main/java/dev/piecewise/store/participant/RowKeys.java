@@ -1,9 +1,14 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Span;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where each {@link Stored} value lives in the table. What belongs to a slot is keyed by the slot
@@ -14,7 +19,8 @@ import java.nio.ByteBuffer;
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
- * s name           Watermarks, Generation and Census
+ * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
+ * s name           Watermarks and Generation
  * u seat           Undecided
  * v stamp attempt  Cast
  * </pre>
@@ -22,7 +28,15 @@ import java.nio.ByteBuffer;
 final class RowKeys {
   static final Bytes WATERMARKS = Bytes.of("sw");
   static final Bytes GENERATION = Bytes.of("sg");
-  static final Bytes CENSUS = Bytes.of("sc");
+  static final Bytes CENSUS = Bytes.of("mc");
+  static final Bytes DEED = Bytes.of("md");
+  static final Bytes BEQUEST = Bytes.of("mb");
+  static final Bytes INHERITANCE = Bytes.of("mi");
+  static final Bytes LATEST_MOVE = Bytes.of("mm");
+
+  /** What a new leader reads first. The deed comes before the bequest, which refers to it. */
+  static final List<Bytes> SUMMARY =
+      List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
 
   /** The range of rows that expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");
@@ -39,7 +53,47 @@ final class RowKeys {
   private static final byte VOTE = 'v';
   private static final int PLACE_BYTES = 1 + Short.BYTES + Integer.BYTES;
 
+  /** The rows from {@code from} up to but not including {@code to}. */
+  record Range(Bytes from, Bytes to) {
+    boolean contains(Bytes row) {
+      return row.compareTo(from) >= 0 && row.compareTo(to) < 0;
+    }
+  }
+
   private RowKeys() {}
+
+  /** The rows that are in some slots, in order. */
+  static List<Range> ownedWith(Span slots) {
+    long from = Cursors.startOf(slots.first());
+    long to = Cursors.startOf(slots.last() + 1);
+    return Stream.of(BODY, DATA, DELETION, ID)
+        .map(kind -> new Range(placed(kind, from, Bytes.EMPTY), placed(kind, to, Bytes.EMPTY)))
+        .toList();
+  }
+
+  /**
+   * All that a child needs with some slots, in order. It gets every vote and undecided attempt:
+   * those of other slots do it no harm, and are soon gone.
+   */
+  static List<Range> inheritedWith(Span slots) {
+    var ranges = new ArrayList<>(ownedWith(slots));
+    ranges.add(new Range(Bytes.of("s"), Bytes.of("w")));
+    return List.copyOf(ranges);
+  }
+
+  /** The row that a change is filed under. The end of a deleted range is never a real row. */
+  static Bytes of(Disk.Change change) {
+    return switch (change) {
+      case Disk.Put put -> put.key();
+      case Disk.Delete delete -> delete.key();
+      case Disk.DeleteRange range -> range.to();
+    };
+  }
+
+  /** The least row after this one. */
+  static Bytes after(Bytes row) {
+    return row.concat(Bytes.of("\0"));
+  }
 
   static Bytes data(Bytes key) {
     return placed(DATA, Cursors.of(key), key);

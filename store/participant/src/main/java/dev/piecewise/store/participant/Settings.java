@@ -12,7 +12,11 @@ import java.util.Optional;
  * @param retention empty to keep ids, and the traces of deleted keys, for ever
  */
 public record Settings(
-    Limits limits, Patience patience, Duration forgettingPeriod, Optional<Retention> retention) {
+    Limits limits,
+    Patience patience,
+    Copying copying,
+    Duration forgettingPeriod,
+    Optional<Retention> retention) {
   /**
    * The bounds on every queue.
    *
@@ -44,6 +48,24 @@ public record Settings(
       Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
 
   /**
+   * The pace of the copy that a split begins with.
+   *
+   * @param pageRows the most rows that are read at once
+   * @param parcelBytes about the most that is read or sent at once, or left for the hand-over
+   * @param backlogBytes how far changes may run ahead of the copy before writes are turned away
+   * @param laps how often it chases the last changes before writes are turned away
+   * @param pause between a page's receipt and the reading of the next
+   * @param patience until a parcel is sent again, and to all the child's replicas
+   */
+  public record Copying(
+      int pageRows,
+      int parcelBytes,
+      long backlogBytes,
+      int laps,
+      Duration pause,
+      Duration patience) {}
+
+  /**
    * How long ids are kept, in elapsed time.
    *
    * @param generations the steps in which that time is counted; an id may be kept for one more
@@ -55,6 +77,7 @@ public record Settings(
     return new Settings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, 1_024),
         new Patience(Duration.ofMillis(25), 2, 16, 20),
+        new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(30),
         Optional.of(new Retention(retention, 4, Duration.ofMillis(100))));
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
@@ -9,7 +10,10 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
 
@@ -96,6 +100,42 @@ public sealed interface Stored extends Table.Sized {
     }
     return bytes;
   }
+
+  /**
+   * The slots that the shard owns. Without this row it has those of the founding map, if any.
+   *
+   * @param gifts what it has handed over, and to whom
+   * @param splitsClosed no other split up to this epoch will happen
+   * @param copies how many it has begun
+   */
+  record Deed(Span slots, List<ShardMap.Range> gifts, long splitsClosed, long copies)
+      implements Stored {
+    public Deed {
+      gifts = List.copyOf(gifts);
+    }
+
+    static Deed to(Span slots) {
+      return new Deed(slots, List.of(), 0, 0);
+    }
+  }
+
+  /** The last parcel of a split, from when the slots are given up until the child has them. */
+  record Bequest(Handover.Label label, List<Disk.Change> changes) implements Stored {
+    public Bequest {
+      changes = List.copyOf(changes);
+    }
+
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + changes.stream().mapToInt(Sizes::of).sum();
+    }
+  }
+
+  /** The last parcel that the shard has taken from its parent. */
+  record Inheritance(Handover.Label taken) implements Stored {}
+
+  /** Moves of a lower epoch are ignored. */
+  record LatestMove(long epoch) implements Stored {}
 
   /** About how much memory a part takes. */
   static int bytesOf(Part part) {

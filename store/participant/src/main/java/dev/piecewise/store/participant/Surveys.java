@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -62,9 +63,13 @@ final class Surveys {
     while (scanning == null && !waiting.isEmpty() && isReady(waiting.getFirst())) {
       Shard.Request request = waiting.removeFirst().request;
       if (request instanceof Shard.Scan scan) {
-        ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
-      } else if (request instanceof Shard.Count(Attempt attempt, var client)) {
-        desk.outbox.sendOnceConfirmed(client, new Shard.Counted(attempt, desk.keyspace.keys()));
+        if (isStillOwned(scan)) {
+          ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
+        }
+      } else if (request instanceof Shard.Count(Attempt attempt, int slot, var client)
+          && isStillOwned(slot, client)) {
+        var counted = new Shard.Counted(attempt, desk.estate.slots(), desk.keyspace.keys());
+        desk.outbox.sendOnceConfirmed(client, counted);
       }
     }
   }
@@ -74,7 +79,11 @@ final class Surveys {
     Page page = scanning;
     scanning = null;
     Shard.Scan scan = page.scan();
-    long next = rows.size() > page.rows() ? Cursors.of(keyIn(rows.getLast())) : endOf(scan);
+    if (!isStillOwned(scan)) {
+      return;
+    }
+    long next =
+        rows.size() > page.rows() ? Math.min(Cursors.of(keyIn(rows.getLast())), end()) : end();
     if (next == scan.cursor()) {
       // More keys share one cursor than fit a page, and a page cannot end among them.
       ask(new Page(scan, 2 * page.rows()), context);
@@ -100,14 +109,24 @@ final class Surveys {
   private void ask(Page page, Context context) {
     scanning = page;
     Bytes from = RowKeys.dataFrom(page.scan().cursor());
-    Bytes to = RowKeys.dataFrom(endOf(page.scan()));
+    Bytes to = RowKeys.dataFrom(end());
     desk.outbox.sendOnceDurable(
         context.self(Table.REPLICA),
         new Table.Scan(desk.reign, Question.SCAN.id(), from, to, page.rows() + 1));
   }
 
-  private long endOf(Shard.Scan scan) {
-    return Cursors.startOf(desk.map.rangeOf(Cursors.slotOf(scan.cursor())).last() + 1);
+  private boolean isStillOwned(Shard.Scan scan) {
+    return isStillOwned(Cursors.slotOf(scan.cursor()), scan.client());
+  }
+
+  /** A split may have come while the survey waited. */
+  private boolean isStillOwned(int slot, Ref<Shard.Reply> client) {
+    desk.estate.reroute(slot, client);
+    return desk.estate.owns(slot);
+  }
+
+  private long end() {
+    return Cursors.startOf(desk.estate.slots().last() + 1);
   }
 
   private static Bytes keyIn(Disk.Row row) {

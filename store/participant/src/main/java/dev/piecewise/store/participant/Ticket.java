@@ -6,8 +6,10 @@ import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
 final class Ticket implements Task {
@@ -73,6 +75,16 @@ final class Ticket implements Task {
   static Ticket of(Stored.Undecided undecided) {
     var rank = new Rank(undecided.age(), undecided.attempt());
     return new Ticket(undecided.attempt(), rank, undecided.slots(), undecided.part(), null);
+  }
+
+  /** A slot of one of its rows that is not among these, if there is one. */
+  OptionalInt slotOutside(Span owned) {
+    for (Need need : needs) {
+      if (!owned.contains(RowKeys.slotIn(need.row()))) {
+        return OptionalInt.of(RowKeys.slotIn(need.row()));
+      }
+    }
+    return OptionalInt.empty();
   }
 
   boolean isRead() {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 final class Voting {
   private final Workspace workspace;
   private final Outbox outbox;
+  private final Estate estate;
   private final Keyspace keyspace;
   private final Locks locks;
   private final Decisions decisions;
@@ -32,6 +33,7 @@ final class Voting {
   Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings.Patience patience) {
     workspace = desk.workspace;
     outbox = desk.outbox;
+    estate = desk.estate;
     keyspace = desk.keyspace;
     locks = desk.locks;
     admission = desk.admission;
@@ -58,7 +60,9 @@ final class Voting {
   /** Takes a ticket whose rows have come. One answer does for the copies that came meanwhile. */
   void consider(Ticket ticket, Context context) {
     boolean wanted = expected.remove(ticket.attempt) && !waiting.containsKey(ticket.attempt);
-    if (!wanted || answeredFromRecord(ticket, context)) {
+    if (wanted && isStray(ticket)) {
+      turnAway(ticket, context);
+    } else if (!wanted || answeredFromRecord(ticket, context)) {
       admission.finish(ticket);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
@@ -73,6 +77,11 @@ final class Voting {
   /** Tells the vote on an attempt, after refusing it if there was none. */
   void challenge(Task.Challenge challenge, Context context) {
     Attempt attempt = challenge.attempt();
+    if (!estate.owns(challenge.slot())) {
+      estate.reroute(challenge.slot(), challenge.asker());
+      workspace.leave(challenge);
+      return;
+    }
     if (waiting.containsKey(attempt) && !challenge.insists()) {
       // It is slow, not stalled. Refusing it would only add its retry to the queue it is in.
       workspace.leave(challenge);
@@ -97,6 +106,15 @@ final class Voting {
     }
   }
 
+  /** Sends away the waiters that need slots which the shard has just given up. */
+  void turnAwayStrays(Context context) {
+    for (Ticket ticket : List.copyOf(waiting.values())) {
+      if (isStray(ticket)) {
+        turnAway(stopWaiting(ticket.attempt), context);
+      }
+    }
+  }
+
   /** Lets every waiter go whose turn has come. */
   void advance(Context context) {
     locks.advance(
@@ -110,6 +128,22 @@ final class Voting {
       if (++ticket.patrols >= patrolsBeforeRefusing) {
         refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
       }
+    }
+  }
+
+  private boolean isStray(Ticket ticket) {
+    return ticket.slotOutside(estate.slots()).isPresent();
+  }
+
+  /** A part that straddles a split fits no shard, so the one that owns its vote refuses it. */
+  private void turnAway(Ticket ticket, Context context) {
+    context.mark("turned a request away");
+    estate.reroute(ticket.slotOutside(estate.slots()).orElseThrow(), ticket.client);
+    if (!ticket.isRead() && estate.owns(ticket.part.slot())) {
+      context.mark("was asked across a split");
+      refuse(ticket, Vote.Refused.CONFLICT, context);
+    } else {
+      admission.finish(ticket);
     }
   }
 

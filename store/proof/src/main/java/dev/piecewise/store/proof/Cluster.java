@@ -7,6 +7,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.model.Logs;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -15,6 +16,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.coordinator.checks.Coordinators;
+import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.checks.Participants;
 import dev.piecewise.store.replication.checks.Replicas;
 import dev.piecewise.store.table.checks.RealTables;
@@ -57,7 +59,13 @@ enum Cluster {
     Piece shards = MAP.owners().stream().map(this::shard).reduce(Piece::and).orElseThrow();
     return Coordinators.real(COORDINATORS, MAP, Coordinators.PATIENT)
         .and(Shards.promising(shards, Map.of()))
-        .hide(Shard.REPLICA, Shard.CLIENT, Fellow.SHARD, Store.MAP_READER);
+        .hide(
+            Shard.REPLICA,
+            Shard.CLIENT,
+            Fellow.SHARD,
+            Resharding.SHARD,
+            Handover.PEER,
+            Store.MAP_READER);
   }
 
   private Piece shard(ShardMap.Owner owner) {

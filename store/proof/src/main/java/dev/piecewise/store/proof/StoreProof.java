@@ -10,6 +10,7 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.contracts.log.model.Logs;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
+import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.contracts.table.model.AnyTableClient;
@@ -99,7 +100,9 @@ public final class StoreProof implements Suite {
             Shards.anyCoordinator(0, MAP, List.of(), new AnyCoordinator.Habits(0, false, false, 0)),
             "asks whatever a coordinator could; real ones are watched for honest decisions")
         .assuming(
-            Coordinators.mapCourier(COORDINATORS, MAP), "stands for whoever brings a newer map")
+            Shards.anyDirector(
+                0, MAP, List.of(), new AnyDirector.Habits(0, false, false), List.of()),
+            "orders whatever a directory could, however stale")
         .assuming(
             StorePieces.anyClients(COORDINATORS.subList(0, 1), List.of(List.of()), 0, false),
             "asks whatever a connection could")

@@ -2,6 +2,7 @@ package dev.piecewise.store.table;
 
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Sizes;
 import java.util.List;
 
 /**

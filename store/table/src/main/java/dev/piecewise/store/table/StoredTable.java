@@ -3,6 +3,7 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,10 @@ public final class StoredTable {
 
   List<Disk.Row> answer(Table.Query query, Disk disk) {
     return switch (query) {
-      case Table.Scan scan -> disk.scan(scan.from(), scan.to(), scan.limit());
+      case Table.Scan scan ->
+          scan.bytes() == Table.Scan.ANY_SIZE
+              ? disk.scan(scan.from(), scan.to(), scan.limit())
+              : page(scan, disk);
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {
@@ -56,6 +60,29 @@ public final class StoredTable {
         yield rows;
       }
     };
+  }
+
+  /** Reads in growing steps, each of about as many rows as there seems to be room for. */
+  private static List<Disk.Row> page(Table.Scan scan, Disk disk) {
+    var rows = new ArrayList<Disk.Row>();
+    long bytes = 0;
+    for (int step = 1; step > 0; ) {
+      Bytes from = rows.isEmpty() ? scan.from() : rows.getLast().key().concat(LEAST_SUFFIX);
+      List<Disk.Row> scanned = disk.scan(from, scan.to(), step);
+      for (Disk.Row row : scanned) {
+        rows.add(row);
+        bytes += Sizes.of(row.key(), row.value());
+        if (bytes >= scan.bytes()) {
+          return rows;
+        }
+      }
+      if (scanned.size() < step) {
+        break;
+      }
+      long fitting = (scan.bytes() - bytes) * rows.size() / Math.max(1, bytes) + 1;
+      step = (int) Math.min(Math.min(fitting, 8L * step), scan.limit() - rows.size());
+    }
+    return rows;
   }
 
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */

@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.store.ShardMap;
 
 /**
  * What shards say to each other, to finish stalled attempts and to forget finished ones. Questions
@@ -46,12 +47,23 @@ public final class Fellow {
     }
   }
 
-  /** Asks a shard to refuse, from now on, the new attempts that are stamped below this. */
-  public record Seal(long below, Ref<Message> asker) implements Message {}
+  /**
+   * Asks a shard to refuse, from now on, the new attempts that are stamped below this.
+   *
+   * @param slot the last that the asker hopes to hear about; splits take a shard's last slots
+   */
+  public record Seal(long below, int slot, Ref<Message> asker) implements Message {}
 
   /**
-   * Answers a {@link Seal}: the shard has no undecided attempt stamped below this, and never will.
-   * Once every shard has said so, nobody can need the votes on those attempts.
+   * Answers a {@link Seal}: these slots have no undecided attempt stamped below this, and never
+   * will, whoever comes to own them. Once that is known of every slot, nobody can need the votes on
+   * those attempts.
    */
-  public record Settled(int shard, long below) implements Message {}
+  public record Settled(Span slots, long below) implements Message {}
+
+  /** See {@link Shard.Rerouted}. */
+  public record Rerouted(ShardMap.Range route) implements Message {}
+
+  /** See {@link Shard.Relocated}. */
+  public record Relocated(ShardMap.Owner owner) implements Message {}
 }

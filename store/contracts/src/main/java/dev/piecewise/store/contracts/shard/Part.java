@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** One shard's share of a transaction. The claim, if there is one, is judged first. */
 public record Part(Optional<Claim> claim, List<Op> ops) {
@@ -27,5 +28,21 @@ public record Part(Optional<Claim> claim, List<Op> ops) {
   /** The slot that names this part. Only the slot's owner may vote on the part. */
   public int slot() {
     return Slots.of(claim.isPresent() ? claim.get().id() : ops.getFirst().key());
+  }
+
+  /** The slots of the claim and of every operation. A split may come to run between them. */
+  public IntStream slots() {
+    return IntStream.concat(
+        claim.stream().mapToInt(it -> Slots.of(it.id())),
+        ops.stream().mapToInt(op -> Slots.of(op.key())));
+  }
+
+  /** What this part does in some slots, if anything. */
+  public Optional<Part> within(Span span) {
+    Optional<Claim> ownClaim = claim.filter(it -> span.contains(Slots.of(it.id())));
+    List<Op> ownOps = ops.stream().filter(op -> span.contains(Slots.of(op.key()))).toList();
+    return ownClaim.isEmpty() && ownOps.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Part(ownClaim, ownOps));
   }
 }

@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.shard;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
 /**
@@ -33,6 +34,9 @@ public final class Shard {
   /**
    * Asks for a vote; answered by {@link Voted} or {@link Forgotten}. An attempt with one part is
    * decided with its vote, and needs no {@link Decide}.
+   *
+   * <p>After a split, the same request may be sent to the new owner of the part's slot. If the part
+   * now has keys on both sides and no vote, it is refused, and the attempt has to be cut anew.
    *
    * @param slots the {@link Part#slot} of every part, this one included; one for each shard
    */
@@ -66,8 +70,8 @@ public final class Shard {
   public record Scan(Attempt attempt, long cursor, int limit, Ref<Reply> client)
       implements Request {}
 
-  /** Asks how many keys the shard has; answered by {@link Counted}. */
-  public record Count(Attempt attempt, Ref<Reply> client) implements Request {}
+  /** Asks the owner of a slot how many keys it has; answered by {@link Counted}. */
+  public record Count(Attempt attempt, int slot, Ref<Reply> client) implements Request {}
 
   /** Asks a replica who leads; answered by {@link Leader}. */
   public record Probe(Ref<Reply> client) implements Request {}
@@ -93,8 +97,8 @@ public final class Shard {
     }
   }
 
-  /** Counts every key that was there throughout, and no key that was absent throughout. */
-  public record Counted(Attempt attempt, long keys) implements Reply {}
+  /** Counts every key that was in these slots throughout, and none that was absent throughout. */
+  public record Counted(Attempt attempt, Span slots, long keys) implements Reply {}
 
   /**
    * Advice, which may be stale or wrong. It says nothing about any attempt, since a copy of the
@@ -111,8 +115,11 @@ public final class Shard {
   /** The shard has too much work, and dropped a request. Start nothing new there for a moment. */
   public record Overloaded(int shard) implements Hint {}
 
-  /** In this epoch of the map, the shard does not own all that a request named, and dropped it. */
-  public record NotOwner(int shard, long epoch) implements Hint {}
+  /** The shard has handed over some of the slots that a request named. They went here. */
+  public record Rerouted(ShardMap.Range route) implements Hint {}
+
+  /** A replica that knows no leader, perhaps because it was left behind, knows of these nodes. */
+  public record Relocated(ShardMap.Owner owner) implements Hint {}
 
   /** The shard refuses attempts stamped below this. Sent along with each answer to one of those. */
   public record Sealed(long below) implements Hint {}

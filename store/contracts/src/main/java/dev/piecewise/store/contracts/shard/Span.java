@@ -2,6 +2,8 @@ package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Slots;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The slots from {@code first} to {@code last}, both included. There is at least one. */
 public record Span(int first, int last) {
@@ -26,6 +28,18 @@ public record Span(int first, int last) {
 
   public Span from(int slot) {
     return new Span(slot, last);
+  }
+
+  /** What is left on either side of another span. */
+  public List<Span> without(Span other) {
+    var rest = new ArrayList<Span>(2);
+    if (first < other.first) {
+      rest.add(new Span(first, Math.min(last, other.first - 1)));
+    }
+    if (last > other.last) {
+      rest.add(new Span(Math.max(first, other.last + 1), last));
+    }
+    return rest;
   }
 
   @Override

@@ -99,9 +99,21 @@ public record ShardMap(List<Range> ranges) {
     return ranges.stream().filter(range -> range.owner().shard() == shard).toList();
   }
 
+  public List<Span> slotsOf(int shard) {
+    return rangesOf(shard).stream().map(Range::slots).toList();
+  }
+
   /** This map with the news of a split, or of a move. It is this very object if nothing is new. */
   public ShardMap with(Range news) {
     return knows(news) ? this : withAll(List.of(news));
+  }
+
+  /** The same for news of a shard's nodes alone. */
+  public ShardMap with(Owner news) {
+    List<Range> known = rangesOf(news.shard());
+    return known.isEmpty()
+        ? this
+        : with(new Range(known.getFirst().slots(), news, known.getFirst().epoch()));
   }
 
   /** The same for all the news in another map. */

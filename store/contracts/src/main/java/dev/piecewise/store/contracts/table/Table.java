@@ -66,8 +66,19 @@ public final class Table {
     }
   }
 
-  /** Asks for the first {@code limit} rows from {@code from} up to but not including {@code to}. */
-  public record Scan(long reign, long id, Bytes from, Bytes to, int limit) implements Query {}
+  /**
+   * Asks for the first {@code limit} rows from {@code from} up to but not including {@code to}.
+   *
+   * @param bytes the answer ends early with the row that takes its {@link Sizes size} to this
+   */
+  public record Scan(long reign, long id, Bytes from, Bytes to, int limit, int bytes)
+      implements Query {
+    public static final int ANY_SIZE = Integer.MAX_VALUE;
+
+    public Scan(long reign, long id, Bytes from, Bytes to, int limit) {
+      this(reign, id, from, to, limit, ANY_SIZE);
+    }
+  }
 
   /**
    * Asks whether the reign still holds. A deposed replica does not answer.

@@ -59,7 +59,7 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.exhaustive(TIGHT.timers(2))),
         Scene.small(Workload.oneIncrement())
             .retrying()
-            .withStaleMaps()
+            .splitting()
             .refinement("refines.new-map")
             .reachesMark(COMMITTED, "retried")
             .search(Search.exhaustive(TIGHT.timers(2).duplicates(1))),
@@ -91,7 +91,7 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark("found a leader", "resent", "refused: too much work")
             .search(Search.deep(LOOSE, 2000, 400)),
         Scene.large(Workload.ledger())
-            .withStaleMaps()
+            .splitting()
             .refinement("refines.ledger")
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
@@ -103,7 +103,7 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
             .search(Search.deep(LOOSE, 1000, 300)),
         Scene.large(Workload.conditions())
-            .withStaleMaps()
+            .splitting()
             .refinement("refines.conditions")
             .reachesMark(COMMITTED, DECLINED, "map is stale")
             .search(Search.deep(LOOSE, 2000, 300)),
@@ -117,7 +117,7 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark("attempt forgotten", IN_DOUBT)
             .search(Search.deep(LOOSE, 10_000, 100)),
         Scene.large(Workload.busyLedger())
-            .withStaleMaps()
+            .splitting()
             .progress("progress.ledger")
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)

@@ -26,14 +26,6 @@ public final class Coordinators {
 
   private Coordinators() {}
 
-  /** Stands for whatever tells coordinators of a new map. */
-  public static Piece mapCourier(List<Ref<Store.Request>> addresses, ShardMap map) {
-    return Piece.model("map courier")
-        .bind(_ -> new MapCourier(map), MapCourier.COURIER)
-        .start(addresses.stream().map(it -> it.as(MapCourier.COURIER)).toArray(Ref<?>[]::new))
-        .hide(MapCourier.COURIER);
-  }
-
   public static Piece real(List<Ref<Store.Request>> addresses, ShardMap map, Settings settings) {
     return Piece.real("coordinator")
         .bind(

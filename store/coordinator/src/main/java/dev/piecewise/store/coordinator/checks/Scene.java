@@ -7,7 +7,9 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -24,7 +26,8 @@ import java.util.stream.IntStream;
  * Real coordinators on nodes 0 and up, each with a client, and models of the shards on nodes of
  * their own.
  *
- * @param believed the map that coordinators start with; if it is stale they get {@code map} later
+ * @param believed the map that everyone starts with; if it is not {@code map}, a director will
+ *     split the last shard off
  */
 record Scene(
     Workload workload,
@@ -35,6 +38,7 @@ record Scene(
     int resolves) {
 
   private static final int FIRST_SHARD_NODE = 10;
+  private static final int DIRECTORS_NODE = 9;
   private static final Crash[] RESTARTS = {Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK};
 
   static Scene small(Workload workload) {
@@ -58,8 +62,8 @@ record Scene(
     return new Scene(workload, settings, map, believed, new ShardModel.Aging(0, 2), resolves);
   }
 
-  /** Coordinators start with the map from before the last shard was split off. */
-  Scene withStaleMaps() {
+  /** The last shard is split off at any moment, and coordinators hear of it late or never. */
+  Scene splitting() {
     var ranges = new ArrayList<>(map.ranges());
     ShardMap.Range splitOff = ranges.removeLast();
     ShardMap.Range rest = ranges.removeLast();
@@ -85,6 +89,10 @@ record Scene(
         coordinators(false)
             .and(shards())
             .hide(Shard.REPLICA, Shard.CLIENT, Fellow.SHARD, Store.MAP_READER);
+    cluster =
+        splits()
+            ? cluster.hide(Resharding.SHARD, Resharding.DIRECTOR)
+            : cluster.hide(Resharding.SHARD);
     return named(name, RESTARTS)
         .of(cluster)
         .refines(StorePieces.model(addresses(), Workload.OPENING, forgets()))
@@ -126,16 +134,31 @@ record Scene(
           StorePieces.promising(real, forgets())
               .watchedBy("honest decisions", HonestDecisions::new);
     }
-    return believed.equals(map) ? real : real.and(Coordinators.mapCourier(addresses(), map));
+    return real;
   }
 
   private Piece shards() {
-    Piece shards =
-        map.owners().stream()
-            .map(owner -> Shards.model(map, owner.shard(), Workload.OPENING, aging))
-            .reduce(Piece::and)
-            .orElseThrow();
+    Piece shards = believed.owners().stream().map(this::lineage).reduce(Piece::and).orElseThrow();
     return resolves == Bounds.UNLIMITED ? shards : shards.watchedBy("resolves", Resolves::new);
+  }
+
+  private Piece lineage(ShardMap.Owner founder) {
+    if (!splits() || !founder.equals(believed.owners().getLast())) {
+      return Shards.model(believed, founder.shard(), Workload.OPENING, aging);
+    }
+    ShardMap.Range gift = map.ranges().getLast();
+    return Shards.model(believed, founder.shard(), List.of(gift.owner()), Workload.OPENING, aging)
+        .and(
+            Shards.anyDirector(
+                DIRECTORS_NODE,
+                believed,
+                List.of(new AnyDirector.Split(founder, gift.first(), gift.owner())),
+                new AnyDirector.Habits(1, false, false),
+                addresses().stream().map(it -> it.as(Store.MAP_READER)).toList()));
+  }
+
+  private boolean splits() {
+    return !believed.equals(map);
   }
 
   private Piece clients(boolean insist) {

@@ -23,6 +23,7 @@ final class Books {
   /** Fails if an attempt was applied on one shard and not on another, or twice. */
   static boolean moneyIsConserved(View view) {
     return rows(view, Stored.Undecided.class).findAny().isPresent()
+        || rows(view, Stored.Bequest.class).findAny().isPresent()
         || balances(cells(view)).sum() == balances(Workloads.OPENING.values().stream()).sum();
   }
 
@@ -96,9 +97,12 @@ final class Books {
     return cells.mapToLong(cell -> Meaning.number(cell).orElseThrow());
   }
 
+  /** A child's rows count from when it has its slots, which is when it gets a census. */
   private static <T> Stream<T> rows(View view, Class<T> type) {
     return view.all(TableModel.class).stream()
-        .flatMap(table -> table.committed().rows().stream())
+        .map(table -> table.committed().rows())
+        .filter(rows -> rows.stream().anyMatch(row -> row.value() instanceof Stored.Census))
+        .flatMap(List::stream)
         .map(Disk.Row::value)
         .filter(type::isInstance)
         .map(type::cast);

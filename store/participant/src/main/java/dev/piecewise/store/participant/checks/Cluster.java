@@ -4,26 +4,23 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Crash;
-import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
+import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.shard.model.Errand;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
-import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.Contents;
-import dev.piecewise.store.contracts.table.model.Tables;
-import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Settings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The shards of a check. Each replica has a node to itself, and so have the coordinators. */
-record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
+record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging, Descent descent) {
   private static final int COORDINATORS_NODE = 99;
+  private static final int DIRECTORS_NODE = 98;
 
   /** As many shards as there are numbers, each with that many replicas. */
   static Cluster of(Settings settings, int... replicas) {
@@ -32,67 +29,104 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging) {
       int first = 10 * nodes.size();
       nodes.add(IntStream.range(first, first + count).boxed().toList());
     }
-    return new Cluster(ShardMap.even(nodes), settings, ShardModel.Aging.NONE);
+    return new Cluster(ShardMap.even(nodes), settings, ShardModel.Aging.NONE, Descent.NONE);
   }
 
   /** The same while time passes, up to a generation. */
   Cluster agingUpTo(int generation) {
-    return new Cluster(map, Participants.aging(settings), new ShardModel.Aging(1, generation));
+    return new Cluster(
+        map, Participants.aging(settings), new ShardModel.Aging(1, generation), descent);
+  }
+
+  /**
+   * The same while the first shard is split at these slots, into children with so many replicas.
+   */
+  Cluster splitting(AnyDirector.Habits habits, int replicas, int... cuts) {
+    return new Cluster(map, settings, aging, Descent.of(first(), habits, replicas, cuts));
+  }
+
+  /** The same while the first shard is also moved, twice. */
+  Cluster moving() {
+    return new Cluster(map, settings, aging, descent.moving(first()));
   }
 
   /** The first shard is real, and must refine the model that stands in for the others. */
   Check refinement(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
     return refinement(
-        name, coordinators(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
+        name, drivers(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
   }
 
   /**
    * The same beside real shards, which have far fewer states than a model that may ask any time.
    */
   Check refinementBesideReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
-    return refinement(name, coordinators(errands, habits), this::real);
+    return refinement(name, drivers(errands, habits), this::real);
   }
 
   /** Every shard is real. Progress is checked this way, since it cannot be assumed in a circle. */
   Check allReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
     Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();
-    return Check.named(name)
+    return watched(name)
         .of(Shards.promising(shards, Workloads.OPENING))
-        .within(coordinators(errands, habits))
-        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
-        .faults(faults(map.owners().stream().flatMap(it -> it.nodes().stream()).toList()));
+        .within(drivers(errands, habits))
+        .faults(faults(map.owners().stream().flatMap(it -> lineageOf(it).stream()).toList()));
   }
 
-  private Check refinement(
-      String name, Piece coordinators, Function<ShardMap.Owner, Piece> fellow) {
-    ShardMap.Owner first = map.owners().getFirst();
-    return Check.named(name)
-        .of(real(first))
-        .refines(model(first, aging))
-        .within(map.owners().stream().skip(1).map(fellow).reduce(coordinators, Piece::and))
-        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
-        .faults(faults(first.nodes()));
+  private Check refinement(String name, Piece drivers, Function<ShardMap.Owner, Piece> fellow) {
+    return watched(name)
+        .of(real(first()))
+        .refines(model(first(), aging))
+        .within(map.owners().stream().skip(1).map(fellow).reduce(drivers, Piece::and))
+        .faults(faults(lineageOf(first())));
   }
 
-  private Piece model(ShardMap.Owner owner, ShardModel.Aging time) {
-    return Shards.model(map, owner.shard(), Workloads.OPENING, time);
+  private Check watched(String name) {
+    Check check =
+        Check.named(name).invariant("nobody waits for nothing", Books::nobodyWaitsForNothing);
+    var estates = new Estates(map);
+    return descent.changes().isEmpty()
+        ? check
+        : check
+            .invariant("each slot has one owner", estates::oneOwnerEach)
+            .invariant("nothing is left behind", estates::nothingIsLeftBehind)
+            .invariant("each shard knows how many keys it has", estates::keysAreCounted)
+            .invariant("no late order undoes a move", descent::noMoveIsUndone);
   }
 
-  private Piece real(ShardMap.Owner owner) {
-    var cells = new TreeMap<>(Workloads.OPENING);
-    cells.keySet().removeIf(key -> !map.ownerOf(Slots.of(key)).equals(owner));
-    return Participants.real(map, owner.shard(), settings)
-        .and(Tables.model(owner.name(), owner.nodes(), Contents.of(Participant.rowsOf(cells))))
-        .hide(Table.REPLICA, Table.CLIENT);
+  private Piece model(ShardMap.Owner founder, ShardModel.Aging time) {
+    return Shards.model(map, founder.shard(), childrenOf(founder), Workloads.OPENING, time);
   }
 
-  private Piece coordinators(List<Errand> errands, AnyCoordinator.Habits habits) {
-    return Shards.anyCoordinator(COORDINATORS_NODE, map, errands, habits);
+  private Piece real(ShardMap.Owner founder) {
+    var recipe =
+        new Shards.Recipe(map, founder.shard(), childrenOf(founder), Workloads.OPENING, aging);
+    return Participants.lineage(recipe, settings);
   }
 
-  private static Faults faults(List<Integer> nodes) {
+  private Piece drivers(List<Errand> errands, AnyCoordinator.Habits habits) {
+    Piece coordinators = Shards.anyCoordinator(COORDINATORS_NODE, map, errands, habits);
+    return descent.changes().isEmpty()
+        ? coordinators
+        : coordinators.and(
+            Shards.anyDirector(
+                DIRECTORS_NODE, map, descent.changes(), descent.habits(), List.of()));
+  }
+
+  private ShardMap.Owner first() {
+    return map.owners().getFirst();
+  }
+
+  private List<ShardMap.Owner> childrenOf(ShardMap.Owner founder) {
+    return founder.equals(first()) ? descent.children() : List.of();
+  }
+
+  private List<ShardMap.Owner> lineageOf(ShardMap.Owner founder) {
+    return Stream.concat(Stream.of(founder), childrenOf(founder).stream()).toList();
+  }
+
+  private static Faults faults(List<ShardMap.Owner> shards) {
     return Faults.lossy()
         .crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK)
-        .onNodes(nodes.toArray(Integer[]::new));
+        .onNodes(shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new));
   }
 }

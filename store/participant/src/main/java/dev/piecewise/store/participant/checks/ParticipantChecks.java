@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 public final class ParticipantChecks implements Suite {
   @Override
   public List<Check> checks() {
-    return Stream.concat(ExhaustiveChecks.all().stream(), DeepChecks.all().stream()).toList();
+    return Stream.of(ExhaustiveChecks.all(), DeepChecks.all(), SplitChecks.all())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

@@ -3,12 +3,14 @@ package dev.piecewise.store.participant.checks;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Settings;
 import java.time.Duration;
@@ -31,6 +33,7 @@ public final class Participants {
       new Settings(
           new Settings.Limits(8, 1 << 20, 2, 200, 1, 1, INLINE_BYTES),
           new Settings.Patience(ANY, 2, 2, 6),
+          new Settings.Copying(2, 200, 400, 1, Duration.ZERO, ANY),
           ANY,
           Optional.empty());
 
@@ -41,6 +44,7 @@ public final class Participants {
     return new Settings(
         new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES),
         new Settings.Patience(ANY, 1, 1, 2),
+        new Settings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
         ANY,
         Optional.empty());
   }
@@ -50,34 +54,53 @@ public final class Participants {
     return new Settings(
         settings.limits(),
         settings.patience(),
+        settings.copying(),
         settings.forgettingPeriod(),
         Optional.of(new Settings.Retention(ANY, 1, ANY)));
   }
 
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
   public static Piece real(ShardMap map, int shard, Settings settings) {
+    return real(map, map.rangesOf(shard).getFirst().owner(), settings);
+  }
+
+  /** The same for a shard that need not be in the founding map. */
+  public static Piece real(ShardMap founding, ShardMap.Owner shard, Settings settings) {
     Piece piece =
         Piece.real("participant")
             .bind(
-                _ -> new Participant(map, shard, settings),
+                _ -> new Participant(founding, shard.shard(), settings),
                 Shard.REPLICA,
                 Fellow.SHARD,
+                Resharding.SHARD,
+                Handover.PEER,
                 Table.CLIENT);
-    for (int node : map.rangesOf(shard).getFirst().owner().nodes()) {
-      piece = piece.start(Shard.at(node, shard));
+    for (int node : shard.nodes()) {
+      piece = piece.start(Shard.at(node, shard.shard()));
     }
     return piece;
   }
 
+  /** A founding shard and its descendants, each on a model of its table. */
+  static Piece lineage(Shards.Recipe recipe, Settings settings) {
+    ShardMap map = recipe.map();
+    ShardMap.Range founder = map.rangesOf(recipe.shard()).getFirst();
+    var cells = new TreeMap<>(recipe.cells());
+    cells.keySet().removeIf(key -> !founder.slots().contains(Slots.of(key)));
+    Piece lineage = onTable(map, founder.owner(), settings, Contents.of(Participant.rowsOf(cells)));
+    for (ShardMap.Owner child : recipe.descendants()) {
+      lineage = lineage.and(onTable(map, child, settings, Contents.EMPTY));
+    }
+    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER);
+  }
+
   /** What a model stands for: participants on a model of their table, with the same keys. */
   static Piece standingFor(Shards.Recipe model) {
-    ShardMap.Owner owner = model.map().rangesOf(model.shard()).getFirst().owner();
-    var cells = new TreeMap<>(model.cells());
-    cells.keySet().removeIf(key -> model.map().ownerOf(Slots.of(key)).shard() != model.shard());
-    Contents rows = Contents.of(Participant.rowsOf(cells));
-    return real(
-            model.map(), model.shard(), model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN)
-        .and(Tables.model(owner.name(), owner.nodes(), rows))
-        .hide(Table.REPLICA, Table.CLIENT);
+    return lineage(model, model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN);
+  }
+
+  private static Piece onTable(
+      ShardMap map, ShardMap.Owner shard, Settings settings, Contents rows) {
+    return real(map, shard, settings).and(Tables.model(shard.name(), shard.nodes(), rows));
   }
 }

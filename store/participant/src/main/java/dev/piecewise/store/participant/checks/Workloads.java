@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
@@ -154,6 +155,60 @@ final class Workloads {
           transact(1, 4, Part.of(new Op.Add(HERE, 1)), Part.of(new Op.Add(THERE, -1))),
           read(new Op.Length(UNSET), new Op.Get(HERE)),
           readVersion(UNSET));
+
+  /** A split here leaves the first shard {@code ALSO_HERE}, and gives the other keys away. */
+  static final int CUT = Slots.of(HERE);
+
+  /** A split here leaves {@code HERE}, and gives away the id and the key that starts absent. */
+  static final int SECOND_CUT = Slots.of(ID);
+
+  /** Two shards: the first part has a key on either side of the cut. */
+  static final List<Errand> ONE_STRADDLER = List.of(split(0, HERE, ALSO_HERE, 2));
+
+  /** Three shards: parts on one side of each cut, across it, and cut along it. */
+  static final List<Errand> SPLIT_BANK =
+      List.of(
+          split(0, HERE, ALSO_HERE, 2),
+          split(1, ALSO_HERE, HERE, 1),
+          transfer(0, 2, THERE, HERE, 1),
+          transfer(1, 3, THERE, UNSET, 1),
+          transfer(1, 4, HERE, ALSO_HERE, 1),
+          transfer(2, 5, HERE, BETWEEN, 1),
+          transact(1, 6, Part.of(debit(HERE, 1), new Op.Add(UNSET, 1))),
+          payment(0),
+          payment(2),
+          readVersion(HERE),
+          readVersion(UNSET),
+          read(new Op.Version(HERE), new Op.Get(ALSO_HERE)));
+
+  /** Two shards: an id is tried before and after it moves, with keys that stay. */
+  static final List<Errand> SPLIT_IDS =
+      List.of(
+          transact(
+              0,
+              0,
+              new Part(claiming(Outcome.COMMITTED).claim(), List.of(debit(ALSO_HERE, 1))),
+              Part.of(new Op.Add(THERE, 1))),
+          transact(1, 1, claiming(1)),
+          split(2, HERE, ALSO_HERE, 2),
+          transfer(1, 3, HERE, ALSO_HERE, 1),
+          readVersion(HERE),
+          readVersion(ALSO_HERE));
+
+  /** Two shards: keys come and go on both sides, under scans and counts. */
+  static final List<Errand> SPLIT_SURVEYS =
+      List.of(
+          transact(
+              0,
+              0,
+              Part.of(new Op.Delete(ALSO_HERE), new Op.Set(UNSET, ID)),
+              Part.of(new Op.Get(THERE))),
+          transact(0, 1, Part.of(new Op.Delete(HERE))),
+          new Errand.Scan(0, 1),
+          new Errand.Scan(Cursors.of(HERE), 1),
+          new Errand.Count(0),
+          new Errand.Count(SECOND_CUT),
+          readVersion(HERE));
 
   private Workloads() {}
 

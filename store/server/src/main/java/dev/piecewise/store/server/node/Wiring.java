@@ -8,7 +8,6 @@ import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Placement;
-import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
@@ -62,8 +61,7 @@ final class Wiring {
                 Host.INTERFACES,
                 Tenant.INTERFACES,
                 Directory.INTERFACES,
-                Splitter.INTERFACES,
-                List.of(Resharding.SHARD))
+                Splitter.INTERFACES)
             .flatMap(List::stream)
             .toList(),
         Stream.of(

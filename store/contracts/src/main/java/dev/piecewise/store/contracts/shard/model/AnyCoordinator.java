@@ -14,8 +14,8 @@ import java.util.List;
 
 /**
  * Any number of coordinators that keep their side of the contract, and no more: they send each
- * request to any replica at any time, heed no hints, and may stop for good at any point. All that
- * they promise is to decide by the votes.
+ * request to any replica at any time, heed no hints but routes, and may stop for good at any point.
+ * All that they promise is to decide by the votes.
  */
 public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   /**
@@ -28,9 +28,9 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
    */
   public record Habits(int copies, boolean withdraws, boolean persists, int window) {}
 
-  private final ShardMap map;
   private final Habits habits;
   private final List<Call> calls = new ArrayList<>();
+  private ShardMap map;
 
   /** What it has sent to one shard about one attempt, and what it has heard. */
   private static final class Call {
@@ -81,6 +81,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
       case Shard.Forgotten forgotten -> heard(forgotten.attempt(), forgotten.slot(), null);
       case Shard.Keys keys -> heard(keys.attempt(), null, null);
       case Shard.Counted counted -> heard(counted.attempt(), null, null);
+      case Shard.Rerouted(ShardMap.Range route) -> map = map.with(route);
       case Shard.Hint _ -> {}
     }
   }
@@ -89,7 +90,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   public void offer(Actions actions) {
     for (Call call : calls) {
       String name = call.attempt + " at slot " + call.routed.slot();
-      if (call.requests == 0 && unansweredBeside(call) >= habits.window()) {
+      if (call.requests == 0 && (unansweredBeside(call) >= habits.window() || isEarly(call))) {
         continue;
       }
       if (habits.persists() && !call.answered) {
@@ -135,6 +136,13 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
         call.stance = stance == null ? call.stance : stance;
       }
     }
+  }
+
+  /** An attempt that is cut along a split has to wait for the news of that split. */
+  private boolean isEarly(Call call) {
+    List<Call> parts = partsOf(call);
+    return parts.stream().map(it -> map.ownerOf(it.routed.slot())).distinct().count()
+        < parts.size();
   }
 
   private long unansweredBeside(Call call) {

@@ -1,19 +1,18 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
-import dev.piecewise.machine.Context;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** What a modelled shard knows of its part in one attempt. */
+/** What a modelled lineage knows of one part of an attempt. */
 final class Ballot {
   final Attempt attempt;
   final int slot;
@@ -33,17 +32,31 @@ final class Ballot {
   /** Everyone who asked for the vote, and whether they are owed an answer. */
   final SortedMap<Ref<?>, Boolean> askers = new TreeMap<>(ByName.INSTANCE);
 
-  Ballot(Attempt attempt, int slot) {
-    this.attempt = attempt;
-    this.slot = slot;
+  Ballot(PartName name) {
+    attempt = name.attempt();
+    slot = name.slot();
+  }
+
+  PartName name() {
+    return new PartName(attempt, slot);
+  }
+
+  /** Takes another part's stance, and tells whether that decides the attempt. */
+  boolean hear(int other, Stance stance) {
+    if (other == slot) {
+      return false;
+    }
+    fellows.put(other, stance);
+    return stance == Stance.NO || fellows.size() == prepare.slots().size() - 1;
   }
 
   /** Tells the vote, which is a refusal if there was none. */
-  void tell(Ref<?> asker, Context context) {
+  void tell(Ref<?> asker, Lineage lineage, ModelContext context) {
     vote = vote == null ? Vote.Refused.CONFLICT : vote;
     askers.put(asker, false);
     if (asker.face().equals(Fellow.SHARD)) {
-      context.send(asker.as(Fellow.SHARD), new Fellow.Resolved(attempt, slot, Stance.of(vote)));
+      var resolved = new Fellow.Resolved(attempt, slot, Stance.of(vote));
+      lineage.send(asker.as(Fellow.SHARD), resolved, context);
     } else {
       boolean busy = vote instanceof Vote.Refused && context.chooseBoolean();
       context.send(
@@ -52,26 +65,32 @@ final class Ballot {
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */
-  void offerResolution(Actions actions, boolean held, ShardMap map, ShardMap.Owner self) {
+  void offerResolution(Actions actions, boolean held, Lineage lineage) {
     if (vote == null || vote instanceof Vote.No) {
       return;
     }
     for (int other : prepare.slots()) {
       if (other != slot) {
-        String name = "resolve " + attempt + " at slot " + other;
+        String name = "resolve " + name() + " by slot " + other;
         boolean needed = held && !fellows.containsKey(other);
-        Steps.willIf(needed, actions, name, context -> resolve(other, false, map, self, context));
-        actions.mishap(name + " at once", context -> resolve(other, true, map, self, context));
+        Steps.willIf(needed, actions, name, context -> resolve(other, lineage, context));
+        actions.mishap(name + " anyhow", context -> resolveAnyhow(other, lineage, context));
       }
     }
   }
 
-  private void resolve(
-      int other, boolean insists, ShardMap map, ShardMap.Owner self, Context context) {
-    ShardMap.Owner fellow = map.ownerOf(other);
-    Ref<Fellow.Message> asker = Fellow.at(context.choose(self.nodes()), self.shard());
-    Ref<Fellow.Message> replica = Fellow.at(context.choose(fellow.nodes()), fellow.shard());
-    context.send(replica, new Fellow.Resolve(attempt, other, insists, asker));
+  private void resolve(int other, Lineage lineage, ModelContext context) {
+    Ref<Fellow.Message> asker = lineage.atlas.owner(slot, context);
+    var resolve = new Fellow.Resolve(attempt, other, false, asker);
+    lineage.send(lineage.atlas.owner(other, context), resolve, context);
+  }
+
+  /** Any shard that has inherited the part may ask, by any map. */
+  private void resolveAnyhow(int other, Lineage lineage, ModelContext context) {
+    int shard = context.choose(lineage.owners()).shard;
+    Ref<Fellow.Message> asker = lineage.atlas.replica(shard, context);
+    var resolve = new Fellow.Resolve(attempt, other, context.chooseBoolean(), asker);
+    lineage.send(lineage.atlas.anyOwner(other, context), resolve, context);
   }
 
   /** Puts references in some fixed order. */

@@ -4,12 +4,16 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Shelf;
 import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** A shard's keys and ids, as its committed attempts have left them. */
@@ -24,7 +28,8 @@ public final class Contents {
   /** By cursor and then by key, which is the order of a scan. */
   private final Shelf<Bytes, Cell> cells;
 
-  private long keys;
+  /** How many keys have a value, for each slot that has any. */
+  private final NavigableMap<Integer, Long> keys = new TreeMap<>();
 
   public Contents(Shelves shelves) {
     ids = shelves.create();
@@ -40,7 +45,8 @@ public final class Contents {
   public boolean put(Bytes key, Cell cell) {
     boolean flips = cell(key).isPresent() != cell.isPresent();
     if (flips) {
-      keys += cell.isPresent() ? 1 : -1;
+      keys.merge(Slots.of(key), cell.isPresent() ? 1L : -1L, Long::sum);
+      keys.remove(Slots.of(key), 0L);
     }
     cells.put(placeOf(key), cell);
     return flips;
@@ -51,8 +57,8 @@ public final class Contents {
   }
 
   /** How many keys have a value. */
-  long keys() {
-    return keys;
+  long keys(Span span) {
+    return keys.subMap(span.first(), span.last() + 1).values().stream().mapToLong(it -> it).sum();
   }
 
   Optional<Outcome> outcome(Bytes id) {

@@ -50,7 +50,7 @@ public sealed interface Errand {
   record Count(int slot) implements Errand {
     @Override
     public List<Routed> requests(Attempt attempt, Ref<Shard.Reply> client) {
-      return List.of(new Routed(slot, new Shard.Count(attempt, client)));
+      return List.of(new Routed(slot, new Shard.Count(attempt, slot, client)));
     }
   }
 }

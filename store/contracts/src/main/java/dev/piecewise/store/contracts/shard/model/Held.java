@@ -5,10 +5,15 @@ import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 
 /** A vote that has to stay true, and whether committing it writes. */
 record Held(Part part, Judge judge, Vote vote, boolean writes) {
+  boolean touches(Span span) {
+    return part.slots().anyMatch(span::contains);
+  }
+
   boolean touches(Bytes key) {
     for (Op op : part.ops()) {
       if (op.key().equals(key)) {

@@ -1,8 +1,8 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
-import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
@@ -11,50 +11,83 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** A modelled shard's advice. Anyone who has ever asked it anything may be told anything. */
+/**
+ * A modelled lineage's advice. Anyone who has ever asked it anything may be told anything, except a
+ * route that was never true.
+ */
 final class Hints {
-  private final ShardMap.Owner owner;
-  private final long epoch;
-
   /** Each client, with the hints that it is owed. */
   private final SortedMap<Ref<Shard.Reply>, List<Shard.Hint>> clients =
       new TreeMap<>(Ballot.ByName.INSTANCE);
 
-  Hints(ShardMap.Owner owner, long epoch) {
-    this.owner = owner;
-    this.epoch = epoch;
-  }
+  /** The same for fellow shards. */
+  private final SortedMap<Ref<Fellow.Message>, List<Fellow.Message>> fellows =
+      new TreeMap<>(Ballot.ByName.INSTANCE);
 
-  void meet(Ref<Shard.Reply> client) {
-    clients.putIfAbsent(client, new ArrayList<>());
+  void meet(Ref<?> asker) {
+    if (asker.face().equals(Fellow.SHARD)) {
+      fellows.putIfAbsent(asker.as(Fellow.SHARD), new ArrayList<>());
+    } else {
+      clients.putIfAbsent(asker.as(Shard.CLIENT), new ArrayList<>());
+    }
   }
 
   void owe(Ref<Shard.Reply> client, Shard.Hint hint) {
     meet(client);
-    if (!clients.get(client).contains(hint)) {
-      clients.get(client).add(hint);
+    addOnce(clients.get(client), hint);
+  }
+
+  void reroute(Ref<?> asker, ShardMap.Range route) {
+    if (asker.face().equals(Fellow.SHARD)) {
+      addOnce(fellows.get(asker.as(Fellow.SHARD)), new Fellow.Rerouted(route));
+    } else {
+      owe(asker.as(Shard.CLIENT), new Shard.Rerouted(route));
     }
   }
 
-  void offer(Actions actions, Collection<Long> watermarks) {
+  void offer(Actions actions, Lineage lineage, Collection<Long> watermarks) {
     for (Ref<Shard.Reply> client : actions.among(Ref.class, clients.keySet())) {
-      List<Shard.Hint> owed = clients.get(client);
-      if (!owed.isEmpty()) {
-        actions.will("advise " + client, context -> context.send(client, owed.removeFirst()));
+      offerOwed(actions, lineage, client, clients.get(client));
+      actions.mishap(
+          "mislead " + client, it -> it.send(client, it.choose(any(lineage, watermarks))));
+    }
+    for (Ref<Fellow.Message> fellow : actions.among(Ref.class, fellows.keySet())) {
+      offerOwed(actions, lineage, fellow, fellows.get(fellow));
+      var news = new ArrayList<Fellow.Message>();
+      lineage.routes().forEach(route -> news.add(new Fellow.Rerouted(route)));
+      lineage.relocations().forEach(owner -> news.add(new Fellow.Relocated(owner)));
+      if (!news.isEmpty()) {
+        actions.mishap("send news to " + fellow, it -> lineage.send(fellow, it.choose(news), it));
       }
-      actions.mishap("mislead " + client, it -> it.send(client, any(watermarks, it)));
     }
   }
 
-  private Shard.Hint any(Collection<Long> watermarks, Context context) {
-    var hints = new ArrayList<Shard.Hint>();
-    for (int node : owner.nodes()) {
-      hints.add(new Shard.Leader(owner.shard(), node, Shard.NO_LEADER));
-      owner.nodes().forEach(leader -> hints.add(new Shard.Leader(owner.shard(), node, leader)));
+  private static <M> void offerOwed(
+      Actions actions, Lineage lineage, Ref<M> asker, List<? extends M> owed) {
+    if (!owed.isEmpty()) {
+      actions.will("advise " + asker, it -> lineage.send(asker, owed.removeFirst(), it));
     }
-    hints.add(new Shard.Overloaded(owner.shard()));
-    hints.add(new Shard.NotOwner(owner.shard(), epoch));
+  }
+
+  private static List<Shard.Hint> any(Lineage lineage, Collection<Long> watermarks) {
+    var hints = new ArrayList<Shard.Hint>();
+    for (Member member : lineage.owners()) {
+      List<Integer> nodes = lineage.atlas.nodesOf(member.shard);
+      for (int node : nodes) {
+        hints.add(new Shard.Leader(member.shard, node, Shard.NO_LEADER));
+        nodes.forEach(leader -> hints.add(new Shard.Leader(member.shard, node, leader)));
+      }
+      hints.add(new Shard.Overloaded(member.shard));
+    }
+    lineage.routes().forEach(route -> hints.add(new Shard.Rerouted(route)));
+    lineage.relocations().forEach(owner -> hints.add(new Shard.Relocated(owner)));
     watermarks.forEach(below -> hints.add(new Shard.Sealed(below)));
-    return context.choose(hints);
+    return hints;
+  }
+
+  private static <M> void addOnce(List<M> owed, M message) {
+    if (!owed.contains(message)) {
+      owed.add(message);
+    }
   }
 }

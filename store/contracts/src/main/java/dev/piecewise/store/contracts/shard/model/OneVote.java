@@ -18,11 +18,9 @@ import java.util.Set;
  * decide an attempt differently.
  */
 public final class OneVote implements Monitor {
-  private record Name(Attempt attempt, int slot) {}
-
   private final Set<Attempt> reads = new HashSet<>();
-  private final Map<Name, Stance> stances = new HashMap<>();
-  private final Map<Name, Vote> votes = new HashMap<>();
+  private final Map<PartName, Stance> stances = new HashMap<>();
+  private final Map<PartName, Vote> votes = new HashMap<>();
 
   @Override
   public void observe(Event event) {
@@ -30,18 +28,18 @@ public final class OneVote implements Monitor {
       case Event.Delivered(var _, Shard.Read read) -> reads.add(read.attempt());
       case Event.Sent(var _, Shard.Voted(var attempt, int slot, var vote), var _)
           when !reads.contains(attempt) -> {
-        said(stances, new Name(attempt, slot), Stance.of(vote));
+        said(stances, new PartName(attempt, slot), Stance.of(vote));
         if (!(vote instanceof Vote.Refused)) {
-          said(votes, new Name(attempt, slot), vote);
+          said(votes, new PartName(attempt, slot), vote);
         }
       }
       case Event.Sent(var _, Fellow.Resolved(var attempt, int slot, var stance), var _) ->
-          said(stances, new Name(attempt, slot), stance);
+          said(stances, new PartName(attempt, slot), stance);
       default -> {}
     }
   }
 
-  private static <T> void said(Map<Name, T> record, Name part, T word) {
+  private static <T> void said(Map<PartName, T> record, PartName part, T word) {
     Require.that(word.equals(record.computeIfAbsent(part, _ -> word)), "a vote never changes");
   }
 }

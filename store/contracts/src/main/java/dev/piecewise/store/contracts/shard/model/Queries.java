@@ -7,8 +7,8 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * The reads, scans and counts that a modelled shard has yet to answer. Each gathers every answer
+ * The reads, scans and counts that a modelled lineage has yet to answer. Each gathers every answer
  * that was right at some moment since it came, which spares the model a hidden choice of moment.
  */
 final class Queries {
@@ -37,6 +37,9 @@ final class Queries {
     /** Each copy of the request may get an answer. */
     int copies;
 
+    /** Whether a copy has reached the owner. If not, a deposed leader may still refuse it. */
+    boolean served;
+
     Query(Shard.Request request, Ref<Shard.Reply> client, Survey survey) {
       this.request = request;
       this.client = client;
@@ -44,8 +47,10 @@ final class Queries {
     }
   }
 
-  void add(Shard.Read read) {
-    open.computeIfAbsent(read.attempt(), _ -> new Query(read, read.client(), null)).copies++;
+  void add(Shard.Read read, boolean served) {
+    Query query = open.computeIfAbsent(read.attempt(), _ -> new Query(read, read.client(), null));
+    query.copies++;
+    query.served |= served;
   }
 
   void add(Attempt name, Shard.Request request, Ref<Shard.Reply> client, Survey survey) {
@@ -59,7 +64,7 @@ final class Queries {
   /** Lets the reads that a change may have affected see the shard as it is now. */
   void look(Predicate<Part> affected, Function<Part, Optional<Vote>> certainVote) {
     for (Query query : open.values()) {
-      if (query.request instanceof Shard.Read read && affected.test(read.part())) {
+      if (query.served && query.request instanceof Shard.Read read && affected.test(read.part())) {
         Optional<Vote> vote = certainVote.apply(read.part());
         if (vote.isPresent() && !query.answers.contains(vote.get())) {
           query.answers.add(vote.get());
@@ -73,13 +78,13 @@ final class Queries {
     return open.values().stream().map(it -> it.survey).filter(it -> it != null).toList();
   }
 
-  void offer(Actions actions, ShardMap map, Contents contents) {
+  void offer(Actions actions, Lineage lineage, Contents contents) {
     for (Attempt name : actions.among(Attempt.class, open.keySet())) {
       Query query = open.get(name);
       if (query.request instanceof Shard.Read read) {
         offerRead(actions, read, query.answers);
-      } else if (query.survey.isReady()) {
-        actions.will("answer " + name, it -> answer(name, survey(name, map, contents, it), it));
+      } else {
+        offerSurvey(actions, name, lineage, contents);
       }
     }
   }
@@ -94,13 +99,22 @@ final class Queries {
         "be too busy for " + name, it -> answer(name, voted.apply(Vote.Refused.BUSY), it));
   }
 
-  private Shard.Reply survey(Attempt name, ShardMap map, Contents contents, Context context) {
+  /** A survey covers the slots of whichever shard owned its slot when it was taken. */
+  private void offerSurvey(Actions actions, Attempt name, Lineage lineage, Contents contents) {
     Query query = open.get(name);
-    if (query.request instanceof Shard.Scan scan) {
-      long end = Cursors.startOf(map.rangeOf(Cursors.slotOf(scan.cursor())).last() + 1);
-      return query.survey.page(scan, end, contents, context);
+    int slot =
+        query.request instanceof Shard.Scan scan
+            ? Cursors.slotOf(scan.cursor())
+            : ((Shard.Count) query.request).slot();
+    for (Span span : lineage.spansWith(slot)) {
+      if (query.survey.isReadyFor(span)) {
+        Function<Context, Shard.Reply> reply =
+            query.request instanceof Shard.Scan scan
+                ? it -> query.survey.page(scan, span, contents, it)
+                : it -> query.survey.counted(name, span, contents, it);
+        actions.will("answer " + name + " for " + span, it -> answer(name, reply.apply(it), it));
+      }
     }
-    return query.survey.counted(name, contents, context);
   }
 
   private void answer(Attempt name, Shard.Reply reply, Context context) {

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
@@ -17,20 +18,28 @@ import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * One shard, as coordinators and fellow shards may rely on it. It knows nothing of locks or escrow:
- * a vote may be cast whenever it commutes with all the undecided ones, and refused at any time.
+ * One shard and all that are split off from it, as coordinators, fellow shards and placement may
+ * rely on them. It knows nothing of locks or escrow: a vote may be cast whenever it commutes with
+ * all the undecided ones, and refused at any time.
+ *
+ * <p>The whole {@link Lineage} shares one set of keys, ids and votes, so a split cannot lose or
+ * double any of them. It only changes who has to be asked.
  *
  * <p>Every replica serves, and crashes change nothing. A request that a real shard drops, because
  * it reached a follower or a leader that died, looks from outside like one that the network lost.
@@ -45,27 +54,25 @@ public final class ShardModel implements SharedModel<Object> {
     public static final Aging NONE = new Aging(0, 0);
   }
 
-  private final ShardMap map;
-  private final ShardMap.Owner owner;
+  private final Lineage lineage;
   private final int lastGeneration;
-  private final Shelf<Attempt, Ballot> ballots;
+  private final Shelf<PartName, Ballot> ballots;
 
   /** The votes that wait for a decision. */
-  private final SortedMap<Attempt, Held> held = new TreeMap<>();
+  private final SortedMap<PartName, Held> held = new TreeMap<>();
 
   private final Queries queries = new Queries();
-  private final Watermarks watermarks;
-  private final Hints hints;
+  private final Watermarks watermarks = new Watermarks();
+  private final Hints hints = new Hints();
   private final Contents contents;
-  private Judge judge;
 
-  /** A shard that starts with those of the {@code cells} that are its own. */
+  /** A shard of the founding map, which starts with those of the {@code cells} that are its own. */
   public ShardModel(ShardMap map, int shard, Map<Bytes, Cell> cells, Aging aging) {
     this(map, shard, aging, Shelves.IN_MEMORY);
     new TreeMap<>(cells)
         .forEach(
             (key, cell) -> {
-              if (owns(Slots.of(key))) {
+              if (lineage.slots.contains(Slots.of(key))) {
                 contents.put(key, cell);
               }
             });
@@ -73,18 +80,14 @@ public final class ShardModel implements SharedModel<Object> {
 
   /** An empty shard. No input or step walks over what it keeps on the shelves. */
   public ShardModel(ShardMap map, int shard, Aging aging, Shelves shelves) {
-    this.map = map;
-    owner = map.rangesOf(shard).getFirst().owner();
+    lineage = new Lineage(map, shard, Judge.first(aging.generationsKept()));
     lastGeneration = aging.lastGeneration();
-    watermarks = new Watermarks(map, shard);
-    hints = new Hints(owner, map.epoch());
     ballots = shelves.create();
     contents = new Contents(shelves);
-    judge = Judge.first(aging.generationsKept());
   }
 
   public int shard() {
-    return owner.shard();
+    return lineage.founder();
   }
 
   public Contents contents() {
@@ -93,11 +96,11 @@ public final class ShardModel implements SharedModel<Object> {
 
   /** The attempts whose votes are cast, and have to stay true. */
   public List<Attempt> undecided() {
-    return List.copyOf(held.keySet());
+    return held.keySet().stream().map(PartName::attempt).toList();
   }
 
-  public Optional<Vote> voteOn(Attempt attempt) {
-    return Optional.ofNullable(ballots.get(attempt)).map(ballot -> ballot.vote);
+  public Optional<Vote> voteOn(PartName part) {
+    return Optional.ofNullable(ballots.get(part)).map(ballot -> ballot.vote);
   }
 
   /** Drops a read, scan or count, which it then cannot answer. That only makes it stricter. */
@@ -110,124 +113,113 @@ public final class ShardModel implements SharedModel<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    Member member = lineage.at(context.self());
     switch (message) {
-      case Shard.Request request -> take(request, context.self().node());
-      case Fellow.Message fromFellow -> take(fromFellow);
+      case Shard.Request request -> take(request, member, context.self().node());
+      case Fellow.Message fromFellow -> take(fromFellow, member);
+      case Resharding.Order order -> lineage.take(order, member);
       default -> Require.ofSender(false, "a shard is sent only its own messages");
     }
   }
 
-  private void take(Shard.Request request, int node) {
+  private void take(Shard.Request request, Member member, int node) {
     switch (request) {
       case Shard.Prepare prepare -> {
         Require.ofSender(prepare.slots().contains(prepare.part().slot()), "all parts are named");
-        if (serves(prepare.client(), owns(prepare.part()))) {
-          Ballot ballot = ballot(prepare.attempt(), prepare.part().slot(), prepare.client());
+        Ballot ballot = ask(member, prepare.attempt(), prepare.part().slot(), prepare.client());
+        if (serves(member, prepare.part().slots(), prepare.client())) {
           boolean same = ballot.prepare == null || ballot.prepare.equals(prepare);
           Require.ofSender(same, "an attempt asks one thing of a shard");
           ballot.prepare = prepare;
         }
       }
-      case Shard.Withdraw(Attempt attempt, int slot, Ref<Shard.Reply> client) -> {
-        if (serves(client, owns(slot))) {
-          ballot(attempt, slot, client).challenged = true;
-        }
-      }
-      case Shard.Decide(Attempt attempt, boolean commit) -> {
-        if (held.containsKey(attempt)) {
-          decide(attempt, commit);
-        }
-      }
+      case Shard.Withdraw(Attempt attempt, int slot, Ref<Shard.Reply> client) ->
+          ask(member, attempt, slot, client).challenged |= member.owns(slot);
+      case Shard.Decide(Attempt attempt, boolean commit) ->
+          undecided(attempt).forEach(ballot -> decide(ballot, commit));
       case Shard.Read read -> {
-        if (serves(read.client(), owns(read.part()))) {
-          queries.add(read);
-          look(read.part()::equals);
-        }
+        queries.add(read, serves(member, read.part().slots(), read.client()));
+        look(read.part()::equals);
       }
-      case Shard.Scan scan -> {
-        if (serves(scan.client(), owns(Cursors.slotOf(scan.cursor())))) {
-          queries.add(scan.attempt(), scan, scan.client(), new Survey(undecided()));
-        }
-      }
-      case Shard.Count count -> {
-        hints.meet(count.client());
-        queries.add(count.attempt(), count, count.client(), new Survey(undecided()));
-      }
-      case Shard.Probe probe -> hints.owe(probe.client(), new Shard.Leader(shard(), node, node));
+      case Shard.Scan scan ->
+          survey(member, scan.attempt(), scan, Cursors.slotOf(scan.cursor()), scan.client());
+      case Shard.Count count ->
+          survey(member, count.attempt(), count, count.slot(), count.client());
+      case Shard.Probe(var client) -> hints.owe(client, new Shard.Leader(member.shard, node, node));
     }
   }
 
-  private void take(Fellow.Message message) {
+  private void take(Fellow.Message message, Member member) {
     switch (message) {
-      case Fellow.Resolve(
-              Attempt attempt,
-              int slot,
-              boolean insists,
-              Ref<Fellow.Message> asker) -> {
-        if (owns(slot)) {
-          ballot(attempt, slot, asker).challenged |= insists;
-        }
-      }
+      case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) ->
+          ask(member, attempt, slot, asker).challenged |= insists && member.owns(slot);
       case Fellow.Resolved(Attempt attempt, int slot, Stance stance) -> {
-        if (held.containsKey(attempt)) {
-          Ballot ballot = ballots.get(attempt);
-          ballot.fellows.put(slot, stance);
-          if (stance == Stance.NO || ballot.fellows.size() == ballot.prepare.slots().size() - 1) {
-            decide(attempt, ballot.fellows.values().stream().allMatch(Stance.YES::equals));
+        for (Ballot ballot : undecided(attempt)) {
+          if (ballot.hear(slot, stance)) {
+            decide(ballot, ballot.fellows.values().stream().allMatch(Stance.YES::equals));
           }
         }
       }
-      case Fellow.Seal seal -> watermarks.asked(seal);
+      case Fellow.Seal seal -> {
+        serves(member, IntStream.of(seal.slot()), seal.asker());
+        watermarks.asked(member, seal);
+      }
       case Fellow.Settled settled -> watermarks.heard(settled);
+      case Fellow.Rerouted(ShardMap.Range route) -> lineage.atlas.learn(route);
+      case Fellow.Relocated(ShardMap.Owner owner) -> lineage.atlas.learn(owner);
     }
   }
 
   @Override
   public void offer(Actions actions) {
-    for (Attempt attempt : actions.among(Attempt.class, ballots.keys())) {
-      Ballot ballot = ballots.get(attempt);
+    for (PartName name : actions.among(PartName.class, ballots.keys())) {
+      Ballot ballot = ballots.get(name);
       boolean castable = isCastable(ballot);
       if (castable) {
-        actions.will("vote on " + attempt, _ -> cast(attempt, ballot));
+        actions.will("vote on " + name, _ -> cast(ballot));
       }
-      ballot.offerResolution(actions, held.containsKey(attempt), map, owner);
+      ballot.offerResolution(actions, held.containsKey(name), lineage);
       ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
     }
-    queries.offer(actions, map, contents);
-    watermarks.offer(actions, owner.nodes(), oldestUndecidedStamp());
-    hints.offer(actions, watermarks.marks());
+    queries.offer(actions, lineage, contents);
+    watermarks.offer(actions, lineage, this::oldestUndecidedStamp);
+    hints.offer(actions, lineage, watermarks.marks());
+    lineage.offer(actions);
     offerAging(actions);
   }
 
   private void offerAnswers(Actions actions, Ballot ballot, boolean castable, Ref<?> asker) {
-    Attempt attempt = ballot.attempt;
     boolean owed = ballot.askers.get(asker);
-    String about = asker + " about " + attempt;
+    String about = asker + " about " + ballot.name();
     if (ballot.vote != null) {
-      Steps.willIf(owed, actions, "tell " + about, context -> tell(attempt, asker, context));
+      Steps.willIf(owed, actions, "tell " + about, context -> tell(ballot, asker, context));
     } else {
-      boolean due = ballot.challenged || !castable;
-      Steps.willIf(due, actions, "refuse " + about, context -> tell(attempt, asker, context));
+      boolean due = owed && (ballot.challenged || !castable);
+      Steps.willIf(due, actions, "refuse " + about, context -> tell(ballot, asker, context));
     }
     if (asker.face().equals(Shard.CLIENT)
-        && attempt.stamp() < oldestUndecidedStamp()
-        && watermarks.fellowsAreSettledPast(attempt)) {
-      actions.mishap("forget, and tell " + about, context -> forget(attempt, asker, context));
+        && ballot.attempt.stamp() < oldestUndecidedStamp(lineage.slots)
+        && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
+      actions.mishap("forget, and tell " + about, context -> forget(ballot, asker, context));
     }
   }
 
   private void offerAging(Actions actions) {
-    if (judge.generation() < lastGeneration) {
-      actions.mishap("grow older", _ -> change(judge.older(), _ -> true));
+    for (Member member : lineage.owners()) {
+      if (member.judge.generation() < lastGeneration) {
+        actions.mishap(
+            "age shard " + member.shard, _ -> change(member, member.judge.older(), _ -> true));
+      }
     }
     for (Bytes id : actions.among(Bytes.class, contents.ids.keys())) {
       Contents.Dated dated = contents.ids.get(id);
-      if (judge.mayForget(dated.generation())) {
+      Member owner = lineage.ownerOf(Slots.of(id));
+      if (owner.judge.mayForget(dated.generation())) {
         actions.may(
             "forget id " + id,
             _ -> {
               contents.ids.remove(id);
-              change(judge.forgetting(dated.outcome()), part -> part.claim().isPresent());
+              change(owner, owner.judge.forgetting(dated.outcome()), it -> it.claim().isPresent());
             });
       }
     }
@@ -235,16 +227,22 @@ public final class ShardModel implements SharedModel<Object> {
 
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
   private Optional<Vote> commutingVote(Part part, boolean writes) {
+    return Optional.of(judged(part, writes))
+        .filter(newcomer -> Commuting.mayJoin(newcomer, held.values(), contents))
+        .map(Held::vote);
+  }
+
+  private Held judged(Part part, boolean writes) {
+    Judge judge = lineage.ownerOf(part.slot()).judge;
     Vote vote = contents.vote(part, judge);
-    var newcomer = new Held(part, judge, vote, writes && vote instanceof Vote.Yes);
-    return Optional.of(vote).filter(_ -> Commuting.mayJoin(newcomer, held.values(), contents));
+    return new Held(part, judge, vote, writes && vote instanceof Vote.Yes);
   }
 
   /** Whether a vote that is no refusal could be cast now. */
   private boolean isCastable(Ballot ballot) {
     return ballot.vote == null
         && ballot.prepare != null
-        && ballot.attempt.stamp() >= watermarks.sealedBelow()
+        && ballot.prepare.part().slots().noneMatch(slot -> isSealed(ballot.attempt, slot))
         && commutingVote(ballot.prepare.part(), true).isPresent();
   }
 
@@ -253,77 +251,96 @@ public final class ShardModel implements SharedModel<Object> {
     queries.look(affected, part -> commutingVote(part, false));
   }
 
-  private void cast(Attempt attempt, Ballot ballot) {
-    Vote vote = contents.vote(ballot.prepare.part(), judge);
-    ballot.vote = vote;
-    if (!(vote instanceof Vote.No)) {
-      held.put(attempt, new Held(ballot.prepare.part(), judge, vote, vote instanceof Vote.Yes));
+  private void cast(Ballot ballot) {
+    Held vote = judged(ballot.prepare.part(), true);
+    ballot.vote = vote.vote();
+    if (!(ballot.vote instanceof Vote.No)) {
+      held.put(ballot.name(), vote);
       if (ballot.prepare.slots().size() == 1) {
-        decide(attempt, true);
+        decide(ballot, true);
       }
     }
   }
 
-  private void decide(Attempt attempt, boolean commit) {
-    Held vote = held.remove(attempt);
-    ballots.get(attempt).fellows.clear();
+  private void decide(Ballot ballot, boolean commit) {
+    PartName name = ballot.name();
+    Held vote = held.remove(name);
+    ballot.fellows.clear();
     Collection<Survey> surveys = queries.surveys();
     if (commit) {
-      contents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(attempt, key, flips)));
+      contents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(name, key, flips)));
     }
-    surveys.forEach(survey -> survey.decided(attempt));
+    surveys.forEach(survey -> survey.decided(name));
     look(vote::overlaps);
   }
 
-  private void change(Judge next, Predicate<Part> affected) {
-    judge = next;
+  private void change(Member member, Judge next, Predicate<Part> affected) {
+    member.judge = next;
     look(affected);
   }
 
-  private void tell(Attempt attempt, Ref<?> asker, Context context) {
-    ballots.get(attempt).tell(asker, context);
-    if (asker.face().equals(Shard.CLIENT) && attempt.stamp() < watermarks.sealedBelow()) {
-      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
+  private void tell(Ballot ballot, Ref<?> asker, ModelContext context) {
+    ballot.tell(asker, lineage, context);
+    if (asker.face().equals(Shard.CLIENT) && isSealed(ballot.attempt, ballot.slot)) {
+      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
     }
   }
 
-  private void forget(Attempt attempt, Ref<?> asker, Context context) {
-    Ballot ballot = ballots.get(attempt);
-    watermarks.seal(attempt.stamp() + 1);
+  private void forget(Ballot ballot, Ref<?> asker, Context context) {
+    watermarks.seal(lineage.slots, ballot.attempt.stamp() + 1);
     ballot.askers.put(asker, false);
-    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, ballot.slot));
-    hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow()));
+    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(ballot.attempt, ballot.slot));
+    hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
   }
 
-  private Ballot ballot(Attempt attempt, int slot, Ref<?> asker) {
-    Ballot ballot = ballots.get(attempt);
+  /** Only the owner has to answer, but a former owner's deposed leader may repeat a vote. */
+  private Ballot ask(Member member, Attempt attempt, int slot, Ref<?> asker) {
+    Require.ofSender(lineage.slots.contains(slot), "requests follow a map that was once true");
+    var name = new PartName(attempt, slot);
+    Ballot ballot = ballots.get(name);
     if (ballot == null) {
-      ballot = new Ballot(attempt, slot);
-      ballots.put(attempt, ballot);
+      ballot = new Ballot(name);
+      ballots.put(name, ballot);
     }
-    Require.ofSender(ballot.slot == slot, "an attempt has one part on a shard");
-    ballot.askers.put(asker, true);
+    ballot.askers.merge(asker, serves(member, IntStream.of(slot), asker), Boolean::logicalOr);
     watermarks.saw(attempt);
     return ballot;
   }
 
-  private boolean serves(Ref<Shard.Reply> client, boolean owned) {
-    hints.meet(client);
-    if (!owned) {
-      hints.owe(client, new Shard.NotOwner(shard(), map.epoch()));
+  private void survey(
+      Member member, Attempt name, Shard.Request request, int slot, Ref<Shard.Reply> client) {
+    if (serves(member, IntStream.of(slot), client)) {
+      queries.add(name, request, client, new Survey(held));
     }
-    return owned;
   }
 
-  private long oldestUndecidedStamp() {
-    return held.isEmpty() ? Long.MAX_VALUE : held.firstKey().stamp();
+  /** Whether a member owns all these slots. If not, it owes the asker a route. */
+  private boolean serves(Member member, IntStream slots, Ref<?> asker) {
+    hints.meet(asker);
+    OptionalInt gone = slots.filter(slot -> !member.owns(slot)).findFirst();
+    gone.ifPresent(
+        slot -> lineage.routeFrom(member, slot).ifPresent(route -> hints.reroute(asker, route)));
+    return gone.isEmpty();
   }
 
-  private boolean owns(Part part) {
-    return owns(part.slot()) && part.ops().stream().allMatch(op -> owns(Slots.of(op.key())));
+  private boolean isSealed(Attempt attempt, int slot) {
+    return attempt.stamp() < watermarks.sealedBelow(slot);
   }
 
-  private boolean owns(int slot) {
-    return map.ownerOf(slot).shard() == owner.shard();
+  private long oldestUndecidedStamp(Span span) {
+    return held.entrySet().stream()
+        .filter(entry -> entry.getValue().touches(span))
+        .mapToLong(entry -> entry.getKey().attempt().stamp())
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private List<Ballot> undecided(Attempt attempt) {
+    return held
+        .subMap(new PartName(attempt, 0), new PartName(attempt, Slots.COUNT))
+        .keySet()
+        .stream()
+        .map(ballots::get)
+        .toList();
   }
 }

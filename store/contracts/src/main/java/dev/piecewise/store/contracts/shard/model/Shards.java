@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
@@ -15,7 +16,12 @@ import java.util.function.Supplier;
 /** The pieces that checks of shards, and of their coordinators, are put together from. */
 public final class Shards {
   /** What a shard's model is made from, and so the real shard that it stands for. */
-  public record Recipe(ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging)
+  public record Recipe(
+      ShardMap map,
+      int shard,
+      List<ShardMap.Owner> descendants,
+      Map<Bytes, Cell> cells,
+      ShardModel.Aging aging)
       implements Supplier<ShardModel> {
     @Override
     public ShardModel get() {
@@ -28,12 +34,28 @@ public final class Shards {
   /** Stands in for one shard, which starts with those of the {@code cells} that are its own. */
   public static Piece model(
       ShardMap map, int shard, Map<Bytes, Cell> cells, ShardModel.Aging aging) {
+    return model(map, shard, List.of(), cells, aging);
+  }
+
+  /** Stands in for a shard and for those that may be split off from it, or from them. */
+  public static Piece model(
+      ShardMap map,
+      int shard,
+      List<ShardMap.Owner> descendants,
+      Map<Bytes, Cell> cells,
+      ShardModel.Aging aging) {
+    var members = new ArrayList<>(descendants);
+    members.addFirst(map.rangesOf(shard).getFirst().owner());
     var addresses = new ArrayList<Ref<?>>();
-    for (int node : map.rangesOf(shard).getFirst().owner().nodes()) {
-      addresses.add(Shard.at(node, shard));
-      addresses.add(Fellow.at(node, shard));
+    for (ShardMap.Owner member : members) {
+      for (int node : member.nodes()) {
+        addresses.add(Shard.at(node, member.shard()));
+        addresses.add(Fellow.at(node, member.shard()));
+        addresses.add(Resharding.at(node, member.shard()));
+      }
     }
-    return Piece.model("shard model").share(new Recipe(map, shard, cells, aging), addresses);
+    return Piece.model("shard model")
+        .share(new Recipe(map, shard, descendants, cells, aging), addresses);
   }
 
   /** Stands in for every shard of a map, while time stands still. */
@@ -51,6 +73,18 @@ public final class Shards {
     return Piece.model("any coordinator")
         .bind(_ -> new AnyCoordinator(address, map, errands, habits), Shard.CLIENT)
         .start(address);
+  }
+
+  /** Stands in for placement. Its node must hold no shard, and never crash. */
+  public static Piece anyDirector(
+      int node,
+      ShardMap founding,
+      List<AnyDirector.Change> changes,
+      AnyDirector.Habits habits,
+      List<Ref<ShardMap>> readers) {
+    return Piece.model("any director")
+        .bind(_ -> new AnyDirector(founding, changes, habits, readers), Resharding.DIRECTOR)
+        .start(Resharding.DIRECTOR.at(node));
   }
 
   /** All the shards of a map, real or model, held to their promises. */

@@ -1,7 +1,7 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
-import dev.piecewise.machine.Context;
+import dev.piecewise.machine.ModelContext;
 import java.util.function.Consumer;
 
 /** Offers the steps that are a duty at some times, and merely allowed at others. */
@@ -9,11 +9,11 @@ final class Steps {
   private Steps() {}
 
   /** A step that will be taken if it is {@code owed}, and is otherwise a mishap. */
-  static void willIf(boolean owed, Actions actions, String name, Consumer<Context> step) {
+  static void willIf(boolean owed, Actions actions, String name, Consumer<ModelContext> step) {
     if (owed) {
-      actions.will(name, step::accept);
+      actions.will(name, step);
     } else {
-      actions.mishap(name, step::accept);
+      actions.mishap(name, step);
     }
   }
 }

@@ -2,14 +2,17 @@ package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -20,41 +23,43 @@ import java.util.stream.LongStream;
 final class Survey {
   private static final long GO_ON = -1;
 
-  private final SortedSet<Attempt> awaited;
+  private final SortedMap<PartName, Held> awaited;
 
   /** The keys that have been both there and absent. Any other is as it has been throughout. */
   private final SortedSet<Bytes> doubtful = new TreeSet<>();
 
-  Survey(Collection<Attempt> undecided) {
-    awaited = new TreeSet<>(undecided);
+  Survey(SortedMap<PartName, Held> undecided) {
+    awaited = new TreeMap<>(undecided);
   }
 
   /** An attempt has written a key, which {@code flips} if that made it come or go. */
-  void wrote(Attempt attempt, Bytes key, boolean flips) {
-    if (awaited.contains(attempt)) {
+  void wrote(PartName part, Bytes key, boolean flips) {
+    if (awaited.containsKey(part)) {
       doubtful.remove(key);
     } else if (flips) {
       doubtful.add(key);
     }
   }
 
-  void decided(Attempt attempt) {
-    awaited.remove(attempt);
+  void decided(PartName part) {
+    awaited.remove(part);
   }
 
-  boolean isReady() {
-    return awaited.isEmpty();
+  boolean isReadyFor(Span span) {
+    return awaited.values().stream().noneMatch(vote -> vote.touches(span));
   }
 
-  Shard.Counted counted(Attempt attempt, Contents contents, Context context) {
+  Shard.Counted counted(Attempt attempt, Span span, Contents contents, Context context) {
+    List<Bytes> within = doubtful.stream().filter(key -> span.contains(Slots.of(key))).toList();
     long least =
-        contents.keys() - doubtful.stream().filter(key -> contents.cell(key).isPresent()).count();
-    List<Long> counts = LongStream.rangeClosed(least, least + doubtful.size()).boxed().toList();
-    return new Shard.Counted(attempt, context.choose(counts));
+        contents.keys(span) - within.stream().filter(key -> contents.cell(key).isPresent()).count();
+    List<Long> counts = LongStream.rangeClosed(least, least + within.size()).boxed().toList();
+    return new Shard.Counted(attempt, span, context.choose(counts));
   }
 
-  /** A page, which may end at any key that ever was, or at {@code end}. */
-  Shard.Keys page(Shard.Scan scan, long end, Contents contents, Context context) {
+  /** A page, which may end at any key that ever was, or with the span. */
+  Shard.Keys page(Shard.Scan scan, Span span, Contents contents, Context context) {
+    long end = Cursors.startOf(span.last() + 1);
     var keys = new ArrayList<Bytes>();
     long reached = scan.cursor();
     Bytes key = contents.firstKeyFrom(reached);

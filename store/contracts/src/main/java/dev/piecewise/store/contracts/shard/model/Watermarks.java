@@ -1,10 +1,12 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
-import dev.piecewise.machine.Context;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.SlotMarks;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Collection;
 import java.util.List;
@@ -12,92 +14,102 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * When a modelled shard may forget a vote: only if no shard can still be in doubt about it. A seal
- * takes effect here when it first shows, since refusing is allowed at any time anyway.
+ * When a modelled lineage may forget a vote: only if no slot's owner can still be in doubt about
+ * it. A seal takes effect here when it first shows, since refusing is allowed at any time anyway.
  */
 final class Watermarks {
-  private final ShardMap map;
-  private final int shard;
-
-  /** The watermarks that the shard might name: just above a stamp, or what a fellow asked for. */
+  /** The watermarks that a shard might name: just above a stamp, or what a fellow asked for. */
   private final SortedSet<Long> marks = new TreeSet<>();
 
-  /** For each watermark, who asked about it, and whether they are owed an answer. */
-  private final SortedMap<Long, SortedMap<Ref<Fellow.Message>, Boolean>> askers = new TreeMap<>();
+  /** For each watermark, what each member was asked by whom, and whether it owes an answer. */
+  private final SortedMap<Long, SortedMap<Integer, SortedMap<Ref<Fellow.Message>, Boolean>>>
+      askers = new TreeMap<>();
 
-  private final SortedMap<Integer, Long> settledBelow = new TreeMap<>();
-  private long sealedBelow;
-
-  Watermarks(ShardMap map, int shard) {
-    this.map = map;
-    this.shard = shard;
-  }
+  private final SlotMarks settled = new SlotMarks();
+  private final SlotMarks sealed = new SlotMarks();
 
   void saw(Attempt attempt) {
     marks.add(attempt.stamp() + 1);
   }
 
-  void asked(Fellow.Seal seal) {
+  void asked(Member member, Fellow.Seal seal) {
     marks.add(seal.below());
     askers
-        .computeIfAbsent(seal.below(), _ -> new TreeMap<>(Ballot.ByName.INSTANCE))
+        .computeIfAbsent(seal.below(), _ -> new TreeMap<>())
+        .computeIfAbsent(member.shard, _ -> new TreeMap<>(Ballot.ByName.INSTANCE))
         .put(seal.asker(), true);
   }
 
-  void heard(Fellow.Settled settled) {
-    settledBelow.merge(settled.shard(), settled.below(), Math::max);
+  void heard(Fellow.Settled news) {
+    settled.raise(news.slots(), news.below());
   }
 
   Collection<Long> marks() {
     return marks;
   }
 
-  long sealedBelow() {
-    return sealedBelow;
+  long sealedBelow(int slot) {
+    return sealed.at(slot);
   }
 
-  void seal(long below) {
-    sealedBelow = Math.max(sealedBelow, below);
+  void seal(Span slots, long below) {
+    sealed.raise(slots, below);
   }
 
-  boolean fellowsAreSettledPast(Attempt attempt) {
-    return fellows().stream()
-        .allMatch(it -> settledBelow.getOrDefault(it.shard(), 0L) > attempt.stamp());
+  boolean othersAreSettledPast(Attempt attempt, Lineage lineage) {
+    return settled.leastOutside(lineage.slots) > attempt.stamp();
   }
 
-  void offer(Actions actions, List<Integer> nodes, long oldestUndecidedStamp) {
-    if (!marks.isEmpty() && map.ranges().size() > 1) {
-      actions.mishap("ask for a seal", context -> askForSeal(nodes, context));
+  /** Offers to ask and to answer, given the oldest stamp that is undecided in some slots. */
+  void offer(Actions actions, Lineage lineage, Function<Span, Long> oldestStamp) {
+    if (!marks.isEmpty() && lineage.atlas.newest().ranges().size() > 1) {
+      actions.mishap("ask for a seal", context -> askForSeal(lineage, context));
     }
     for (long below : actions.among(Long.class, askers.keySet())) {
-      if (below <= oldestUndecidedStamp) {
-        askers.get(below).forEach((asker, owed) -> offerAnswer(actions, below, asker, owed));
+      for (Member member : lineage.owners()) {
+        for (Span span : member.spans) {
+          var waiting = askers.get(below).get(member.shard);
+          if (waiting != null && below <= oldestStamp.apply(span)) {
+            offerAnswers(actions, lineage, new Fellow.Settled(span, below), waiting);
+          }
+        }
       }
     }
   }
 
-  private void offerAnswer(Actions actions, long below, Ref<Fellow.Message> asker, boolean owed) {
-    Consumer<Context> answer =
-        context -> {
-          seal(below);
-          askers.get(below).put(asker, false);
-          context.send(asker, new Fellow.Settled(shard, below));
-        };
-    Steps.willIf(owed, actions, "tell " + asker + " all is settled below " + below, answer);
+  private void offerAnswers(
+      Actions actions,
+      Lineage lineage,
+      Fellow.Settled answer,
+      SortedMap<Ref<Fellow.Message>, Boolean> waiting) {
+    waiting.forEach(
+        (asker, owed) ->
+            Steps.willIf(
+                owed,
+                actions,
+                "tell " + asker + " " + answer,
+                context -> {
+                  seal(answer.slots(), answer.below());
+                  waiting.put(asker, false);
+                  lineage.send(asker, answer, context);
+                }));
   }
 
-  private void askForSeal(List<Integer> nodes, Context context) {
-    ShardMap.Owner fellow = context.choose(fellows());
+  /** A shard asks about the last slot of any range but its own. */
+  private void askForSeal(Lineage lineage, ModelContext context) {
+    Member member = context.choose(lineage.owners());
+    List<Integer> slots =
+        lineage.atlas.newest().ranges().stream()
+            .map(ShardMap.Range::last)
+            .filter(slot -> !member.owns(slot))
+            .toList();
+    int slot = context.choose(slots);
     var seal =
         new Fellow.Seal(
-            context.choose(List.copyOf(marks)), Fellow.at(context.choose(nodes), shard));
-    context.send(Fellow.at(context.choose(fellow.nodes()), fellow.shard()), seal);
-  }
-
-  private List<ShardMap.Owner> fellows() {
-    return map.owners().stream().filter(owner -> owner.shard() != shard).toList();
+            context.choose(List.copyOf(marks)), slot, lineage.atlas.replica(member.shard, context));
+    lineage.send(lineage.atlas.anyOwner(slot, context), seal, context);
   }
 }

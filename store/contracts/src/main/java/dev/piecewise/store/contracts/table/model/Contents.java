@@ -2,7 +2,9 @@ package dev.piecewise.store.contracts.table.model;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +43,17 @@ public record Contents(List<Disk.Row> rows) {
               .filter(values::containsKey)
               .map(key -> new Disk.Row(key, values.get(key)))
               .toList();
-      case Table.Scan scan ->
-          rowsOf(values.subMap(scan.from(), scan.to())).stream().limit(scan.limit()).toList();
+      case Table.Scan scan -> {
+        var page = new ArrayList<Disk.Row>();
+        long bytes = 0;
+        for (Disk.Row row : rowsOf(values.subMap(scan.from(), scan.to()))) {
+          if (page.size() < scan.limit() && bytes < scan.bytes()) {
+            page.add(row);
+            bytes += Sizes.of(row.key(), row.value());
+          }
+        }
+        yield List.copyOf(page);
+      }
     };
   }
 

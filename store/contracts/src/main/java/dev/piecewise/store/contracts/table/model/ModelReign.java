@@ -7,6 +7,7 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -44,6 +45,10 @@ final class ModelReign {
 
   List<Table.Write> unacknowledged() {
     return writes;
+  }
+
+  Optional<List<Integer>> wantedMembers() {
+    return Optional.ofNullable(change).map(Table.ChangeMembers::members);
   }
 
   void take(Table.Request request) {

@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.ModelReign.Standing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -68,6 +69,11 @@ public final class TableModel implements SharedModel<Table.Request> {
   public List<Table.Write> open() {
     ModelReign newest = newest();
     return List.copyOf(newest == null ? leftWrites : newest.unacknowledged());
+  }
+
+  /** The members that the newest reign has asked for, and not yet been given. */
+  public Optional<List<Integer>> wantedMembers() {
+    return Optional.ofNullable(newest()).flatMap(ModelReign::wantedMembers);
   }
 
   /** How many clients have been told that they lead, and not yet that they have stopped. */

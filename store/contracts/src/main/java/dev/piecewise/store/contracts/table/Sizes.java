@@ -1,16 +1,15 @@
-package dev.piecewise.store.table;
+package dev.piecewise.store.contracts.table;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.table.Table;
 
 /** Rough sizes in bytes. Machines never see the encoding, and pacing needs no more than this. */
-final class Sizes {
+public final class Sizes {
   private static final int SMALL_VALUE_BYTES = 32;
 
   private Sizes() {}
 
-  static int of(Disk.Change change) {
+  public static int of(Disk.Change change) {
     return switch (change) {
       case Disk.Put(var key, var value) -> of(key, value);
       case Disk.Delete(var key) -> key.length();
@@ -18,7 +17,7 @@ final class Sizes {
     };
   }
 
-  static int of(Bytes key, Object value) {
+  public static int of(Bytes key, Object value) {
     return key.length()
         + switch (value) {
           case Bytes bytes -> bytes.length();

@@ -1,0 +1,41 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.store.contracts.ops.Slots;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A rising watermark for each slot, from 0. Neighbours with equal marks share one entry. */
+public final class SlotMarks {
+  /** The mark of the slots from each key up to the next. */
+  private final NavigableMap<Integer, Long> runs = new TreeMap<>(Map.of(0, 0L));
+
+  public long at(int slot) {
+    return runs.floorEntry(slot).getValue();
+  }
+
+  public void raise(Span slots, long mark) {
+    int next = slots.last() + 1;
+    if (next < Slots.COUNT) {
+      runs.put(next, at(next));
+    }
+    runs.put(slots.first(), at(slots.first()));
+    runs.subMap(slots.first(), next).replaceAll((_, old) -> Math.max(old, mark));
+    for (int first : List.copyOf(runs.subMap(slots.first(), true, next, true).keySet())) {
+      if (first > 0 && at(first - 1) == at(first)) {
+        runs.remove(first);
+      }
+    }
+  }
+
+  public long leastIn(Span slots) {
+    return Collections.min(runs.subMap(runs.floorKey(slots.first()), slots.last() + 1).values());
+  }
+
+  /** The least mark of all the other slots, or {@code Long.MAX_VALUE} if there are none. */
+  public long leastOutside(Span slots) {
+    return Span.ALL.without(slots).stream().mapToLong(this::leastIn).min().orElse(Long.MAX_VALUE);
+  }
+}

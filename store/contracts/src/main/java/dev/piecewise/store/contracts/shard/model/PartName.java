@@ -1,0 +1,17 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.store.contracts.shard.Attempt;
+
+/** Names one part of an attempt. After a split, an attempt may have several in one lineage. */
+public record PartName(Attempt attempt, int slot) implements Comparable<PartName> {
+  @Override
+  public int compareTo(PartName other) {
+    int byAttempt = attempt.compareTo(other.attempt);
+    return byAttempt != 0 ? byAttempt : Integer.compare(slot, other.slot);
+  }
+
+  @Override
+  public String toString() {
+    return attempt + " at slot " + slot;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.table.Sizes;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again.
+ *
+ * <p>The table answers a scan with exactly the writes that it has acknowledged. So pages and
+ * acknowledged writes, taken in the order in which they come, add up to the committed table, and no
+ * row has to be read twice or held still.
+ */
+final class Copy {
+  private final Settings.Copying limits;
+  private final List<RowKeys.Range> ranges;
+
+  /** The ranges, or parts of them, that have not been read. */
+  private final Deque<RowKeys.Range> unread;
+
+  /** The last change to each row since the lap began. {@link #isBehind} keeps it short. */
+  private final Map<Bytes, Disk.Change> backlog = new LinkedHashMap<>();
+
+  /** What is being sent: one page, and the changes that came before it. */
+  private final Deque<Disk.Change> lap = new ArrayDeque<>();
+
+  /** The keys that come or go in writes that the table has yet to acknowledge. */
+  private final Deque<Turnover> turnover = new ArrayDeque<>();
+
+  private long backlogBytes;
+  private int lapsSinceRead;
+
+  /** How many of the rows that have been read are now keys with values. */
+  private long keys;
+
+  private record Turnover(long write, Bytes row, int delta) {}
+
+  Copy(Span slots, Settings.Copying limits) {
+    this.limits = limits;
+    ranges = RowKeys.inheritedWith(slots);
+    unread = new ArrayDeque<>(ranges);
+  }
+
+  long keys() {
+    return keys;
+  }
+
+  boolean isRead() {
+    return unread.isEmpty();
+  }
+
+  boolean hasParcel() {
+    return !lap.isEmpty();
+  }
+
+  /** Whether new writes have to wait, or the copy would never catch up with them. */
+  boolean isBehind() {
+    return backlogBytes > limits.backlogBytes() || lapsSinceRead > limits.laps();
+  }
+
+  /** Whether the rest would fit one parcel, along with so many bytes of uncommitted writes. */
+  boolean isNearlyDone(long uncommittedBytes) {
+    return isRead() && !hasParcel() && backlogBytes + uncommittedBytes <= limits.parcelBytes();
+  }
+
+  Table.Scan nextPage(long reign) {
+    RowKeys.Range range = unread.getFirst();
+    return new Table.Scan(
+        reign,
+        Question.COPY.id(),
+        range.from(),
+        range.to(),
+        limits.pageRows(),
+        limits.parcelBytes());
+  }
+
+  void read(List<Disk.Row> page) {
+    beginLap();
+    long bytes = 0;
+    for (Disk.Row row : page) {
+      lap.add(new Disk.Put(row.key(), row.value()));
+      bytes += Sizes.of(row.key(), row.value());
+      keys += row.value() instanceof Stored.Data(Cell cell) && cell.isPresent() ? 1 : 0;
+    }
+    RowKeys.Range range = unread.removeFirst();
+    if (page.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
+      unread.addFirst(new RowKeys.Range(RowKeys.after(page.getLast().key()), range.to()));
+    }
+  }
+
+  /** Once all is read, a lap has only the changes that came during the last. */
+  void catchUp() {
+    lapsSinceRead = Math.min(lapsSinceRead, limits.laps()) + 1;
+    beginLap();
+  }
+
+  List<Disk.Change> takeParcel() {
+    var changes = new ArrayList<Disk.Change>();
+    for (long bytes = 0; hasParcel() && bytes < limits.parcelBytes(); ) {
+      changes.add(lap.removeFirst());
+      bytes += Sizes.of(changes.getLast());
+    }
+    return changes;
+  }
+
+  /** Notes that a write will give a key a value (1) or take it away (-1). */
+  void expect(long write, Bytes row, int delta) {
+    if (covers(row)) {
+      turnover.add(new Turnover(write, row, delta));
+    }
+  }
+
+  /** Follows a write that is committed. */
+  void written(long write, Collection<Disk.Change> changes) {
+    changes.forEach(this::follow);
+    while (!turnover.isEmpty() && turnover.getFirst().write() <= write) {
+      Turnover key = turnover.removeFirst();
+      keys += isRead() || key.row().compareTo(unread.getFirst().from()) < 0 ? key.delta() : 0;
+    }
+  }
+
+  /** The last changes. They are logged after the uncommitted ones, and so can count on those. */
+  List<Disk.Change> finish(List<Disk.Change> uncommitted) {
+    written(Long.MAX_VALUE, uncommitted);
+    return List.copyOf(backlog.values());
+  }
+
+  private void follow(Disk.Change change) {
+    Bytes row = RowKeys.of(change);
+    if (covers(row)) {
+      Disk.Change replaced = backlog.put(row, change);
+      backlogBytes += Sizes.of(change) - (replaced == null ? 0 : Sizes.of(replaced));
+    }
+  }
+
+  private void beginLap() {
+    lap.addAll(backlog.values());
+    backlog.clear();
+    backlogBytes = 0;
+  }
+
+  private boolean covers(Bytes row) {
+    return ranges.stream().anyMatch(range -> range.contains(row));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a splitting shard and its child say to each other. Nobody else may rely on it.
+ *
+ * <p>The parent's leader sends its child a <em>copy</em>: numbered parcels of changes, one at a
+ * time, which make the child's table what the parent's would be without the slots that it keeps.
+ * See {@link Splitting} for the one side and {@link Inheriting} for the other.
+ */
+public final class Handover {
+  public static final Interface<Message> PEER = Interface.of("hand-over", Message.class);
+
+  private Handover() {}
+
+  static Ref<Message> at(int node, int shard) {
+    return PEER.at(node, Integer.toString(shard));
+  }
+
+  /** From a parent to its child, or back. */
+  public sealed interface Message {}
+
+  /**
+   * Names a parcel. Later parcels have greater names.
+   *
+   * @param epoch that of the split
+   * @param copy logged by the parent before it is used, so a deposed leader's is never the greatest
+   * @param parcel from 0. The first of a copy is empty, and has the child drop any earlier copy
+   */
+  public record Label(long epoch, long copy, long parcel) implements Comparable<Label> {
+    static final Label NONE = new Label(0, 0, 0);
+
+    Label next() {
+      return new Label(epoch, copy, parcel + 1);
+    }
+
+    @Override
+    public int compareTo(Label other) {
+      return Comparator.comparingLong(Label::epoch)
+          .thenComparingLong(Label::copy)
+          .thenComparingLong(Label::parcel)
+          .compare(this, other);
+    }
+  }
+
+  /**
+   * Changes for the child's table; answered by {@link Receipt}.
+   *
+   * @param last whether the parent has given the slots up. Then the changes make the child own them
+   */
+  public record Parcel(Label label, List<Disk.Change> changes, boolean last, Ref<Message> parent)
+      implements Message {
+    public Parcel {
+      changes = List.copyOf(changes);
+    }
+  }
+
+  /** The child's log has the parcel. Its leader is on this node. */
+  public record Receipt(Label label, int node) implements Message {}
+}

@@ -1,0 +1,73 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/**
+ * A shard's side of a move. The table does the work. This logs the move's epoch first, so that a
+ * late order cannot move the shard back to replicas that have since been erased.
+ */
+final class Moving {
+  private final Desk desk;
+  private long epoch;
+
+  /** The move of that epoch, or null if this leader has not been sent it. */
+  private Resharding.Move move;
+
+  /** The write that logs the epoch, or 0 once it is committed. */
+  private long write;
+
+  private boolean done;
+
+  Moving(Desk desk) {
+    this.desk = desk;
+  }
+
+  void recover(Stored.LatestMove stored) {
+    epoch = stored.epoch();
+  }
+
+  /**
+   * One order is logged at a time. So by the time that the table is asked for its members, it has
+   * given any answer that it will give to all but the order before, and those cannot be confused.
+   */
+  void take(Resharding.Move order, Context context) {
+    if (order.epoch() < epoch || write != 0) {
+      return;
+    }
+    boolean repeat = move != null && order.epoch() == epoch;
+    move = order;
+    if (!repeat) {
+      epoch = order.epoch();
+      done = false;
+      write = desk.outbox.nextWrite();
+      desk.outbox.put(RowKeys.LATEST_MOVE, new Stored.LatestMove(epoch));
+      desk.outbox.flush(context);
+    } else if (done) {
+      report(context);
+    }
+  }
+
+  void written(long number, Context context) {
+    if (number == write) {
+      write = 0;
+      context.send(
+          context.self(Table.REPLICA), new Table.ChangeMembers(desk.reign, move.members()));
+    }
+  }
+
+  void changed(List<Integer> members, Context context) {
+    if (write == 0 && members.equals(move.members())) {
+      context.mark("moved");
+      done = true;
+      report(context);
+    }
+  }
+
+  /** Not through the outbox: a leader that has been moved away will commit nothing more. */
+  private void report(Context context) {
+    context.send(move.director(), new Resharding.Moved(desk.shard, epoch));
+  }
+}

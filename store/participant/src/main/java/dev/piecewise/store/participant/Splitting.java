@@ -1,0 +1,211 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A parent's side of a split.
+ *
+ * <ol>
+ *   <li>It sends the child a {@link Copy}, and serves as ever. The split can still be called off.
+ *   <li>When little is left, one write gives the slots up and keeps that little as a {@link
+ *       Stored.Bequest}. There is no way back, and no need of one: any later leader can send it.
+ *   <li>Once the child's log has the bequest, the slots' rows are deleted here.
+ * </ol>
+ *
+ * <p>Undecided attempts are copied like any other row. Both sides go on holding them, and each
+ * applies only what is in its own slots.
+ */
+final class Splitting {
+  private final Desk desk;
+  private final Voting voting;
+  private final Settings.Copying limits;
+
+  /** Null unless a copy or a bequest is on its way. */
+  private Courier courier;
+
+  /** The slots that are being copied or have been bequeathed. */
+  private Span slots;
+
+  /** Null unless the slots are being copied. */
+  private Copy copy;
+
+  /** The copy that waits for a page from the table, or for its turn to ask. It may be dropped. */
+  private Copy reading;
+
+  /** Who last asked for this split, if anyone has asked this leader. */
+  private Ref<Resharding.Report> director;
+
+  Splitting(Desk desk, Voting voting, Settings.Copying limits) {
+    this.desk = desk;
+    this.voting = voting;
+    this.limits = limits;
+  }
+
+  void recover(Stored.Bequest bequest, Context context) {
+    context.mark("recovered a bequest");
+    slots = desk.estate.giftIn(bequest.label().epoch()).orElseThrow().slots();
+    ShardMap.Owner child = desk.estate.map().ownerOf(slots.first());
+    courier = new Courier(child, bequest.label(), desk.outbox, limits.patience());
+    courier.send(bequest.changes(), true, context);
+  }
+
+  long keysCopied() {
+    return copy == null ? 0 : copy.keys();
+  }
+
+  /** Whether the copy cannot keep up, so that new writes should be turned away for now. */
+  boolean isBehind() {
+    return copy != null && copy.isBehind();
+  }
+
+  void take(Resharding.Split order, Context context) {
+    long epoch = order.epoch();
+    if (isUnderWay(epoch)) {
+      director = order.director();
+      courier.learn(order.child());
+    } else if (desk.estate.isClosed(epoch) || !desk.estate.slots().canSplitAt(order.at())) {
+      callOff(epoch, order.director(), context);
+    } else if (!isBequeathing()) {
+      begin(order, context);
+    }
+  }
+
+  /** Closes the split, if it is not too late, and says how it ended once that is known. */
+  void callOff(long epoch, Ref<Resharding.Report> asker, Context context) {
+    if (isBequeathing() && isUnderWay(epoch)) {
+      director = asker;
+    } else if (desk.estate.giftIn(epoch).isPresent()) {
+      desk.outbox.sendOnceDurable(asker, new Resharding.SplitDone(desk.shard, epoch));
+    } else {
+      if (copy != null && courier.label().epoch() <= epoch) {
+        context.mark("called a split off");
+        stop(context);
+      }
+      desk.estate.close(epoch);
+      desk.outbox.sendOnceDurable(asker, new Resharding.SplitOff(desk.shard, epoch));
+    }
+  }
+
+  void take(Handover.Receipt receipt, Context context) {
+    if (courier != null && courier.take(receipt, context) && isBequeathing()) {
+      context.mark("finished a split");
+      RowKeys.ownedWith(slots).forEach(rows -> desk.outbox.deleteRange(rows.from(), rows.to()));
+      desk.outbox.delete(RowKeys.BEQUEST);
+      if (director != null) {
+        desk.outbox.sendOnceDurable(
+            director, new Resharding.SplitDone(desk.shard, receipt.label().epoch()));
+      }
+      stop(context);
+    }
+  }
+
+  /** A child that does not answer must not hold up its parent's writes. */
+  void overdue(Context context) {
+    if (isBehind() && courier.hasLostTouch()) {
+      context.mark("gave up a copy");
+      stop(context);
+    } else {
+      if (isBequeathing()) {
+        courier.learn(desk.estate.map().ownerOf(slots.first()));
+      }
+      courier.resend(context);
+    }
+  }
+
+  void written(long write, Collection<Disk.Change> changes) {
+    if (copy != null) {
+      copy.written(write, changes);
+    }
+  }
+
+  void askForPage(Context context) {
+    if (reading == copy) {
+      context.send(context.self(Table.REPLICA), copy.nextPage(desk.reign));
+    } else {
+      reading = null;
+    }
+  }
+
+  void scanned(List<Disk.Row> page) {
+    if (reading == copy) {
+      copy.read(page);
+    }
+    reading = null;
+  }
+
+  /** Takes the copy's next step, unless it waits for the child or the table. */
+  void advance(Context context) {
+    if (copy == null || reading != null || !courier.isIdle()) {
+      return;
+    }
+    if (copy.isNearlyDone(desk.outbox.heldBytes())) {
+      bequeath(context);
+      return;
+    }
+    if (copy.isRead() && !copy.hasParcel()) {
+      copy.catchUp();
+    }
+    if (copy.hasParcel()) {
+      courier.send(copy.takeParcel(), false, context);
+    } else if (!copy.isRead()) {
+      reading = copy;
+      if (limits.pause().isZero()) {
+        askForPage(context);
+      } else {
+        context.setTimer(Reminder.COPY_PAGE, limits.pause());
+      }
+    }
+  }
+
+  /** The first receipt also shows that all the writes which the copy has not seen are committed. */
+  private void begin(Resharding.Split order, Context context) {
+    context.mark("began a copy");
+    slots = desk.estate.slots().from(order.at());
+    director = order.director();
+    copy = new Copy(slots, limits);
+    desk.keyspace.reportTo(copy);
+    Handover.Label first = desk.estate.beginCopy(order.epoch());
+    courier = new Courier(order.child(), first, desk.outbox, limits.patience());
+    courier.send(List.of(), false, context);
+  }
+
+  /** Nothing may end the write part-way through this. */
+  private void bequeath(Context context) {
+    context.mark("gave slots up");
+    var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
+    changes.add(new Disk.Put(RowKeys.CENSUS, new Stored.Census(copy.keys())));
+    changes.add(new Disk.Put(RowKeys.DEED, Stored.Deed.to(slots)));
+    desk.keyspace.part(copy.keys());
+    copy = null;
+    desk.estate.give(new ShardMap.Range(slots, courier.child(), courier.label().epoch()));
+    desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
+    courier.send(changes, true, context);
+    voting.turnAwayStrays(context);
+  }
+
+  private void stop(Context context) {
+    context.cancel(Reminder.RESEND_PARCEL);
+    desk.keyspace.reportTo(null);
+    courier = null;
+    slots = null;
+    copy = null;
+    director = null;
+  }
+
+  private boolean isUnderWay(long epoch) {
+    return courier != null && courier.label().epoch() == epoch;
+  }
+
+  private boolean isBequeathing() {
+    return courier != null && copy == null;
+  }
+}

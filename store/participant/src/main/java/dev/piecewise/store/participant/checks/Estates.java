@@ -1,0 +1,87 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the checks ask about who owns which slots. It goes by the committed tables alone. */
+record Estates(ShardMap founding) {
+  /** A slot that is given up has no owner until the child has logged it, and never has two. */
+  boolean oneOwnerEach(View view) {
+    List<Span> owned = new ArrayList<>();
+    List<Span> bequeathed = new ArrayList<>();
+    for (TableModel table : view.all(TableModel.class)) {
+      slotsOf(table).ifPresent(owned::add);
+      if (rowOf(table, Stored.Bequest.class).isPresent()) {
+        bequeathed.add(rowOf(table, Stored.Deed.class).orElseThrow().gifts().getLast().slots());
+      }
+    }
+    return Stream.of(owned, bequeathed)
+        .flatMap(List::stream)
+        .flatMap(span -> Stream.of(span.first(), span.last() + 1))
+        .filter(slot -> isReal(slot, view))
+        .allMatch(
+            slot ->
+                holders(owned, slot) == 1
+                    || (holders(owned, slot) == 0 && holders(bequeathed, slot) == 1));
+  }
+
+  /** Once a split is over, each side has only the rows of its own slots. */
+  boolean nothingIsLeftBehind(View view) {
+    return view.all(TableModel.class).stream()
+        .filter(table -> slotsOf(table).isPresent() && rowOf(table, Stored.Bequest.class).isEmpty())
+        .allMatch(table -> table.committed().rows().stream().allMatch(row -> belongs(row, table)));
+  }
+
+  boolean keysAreCounted(View view) {
+    return view.all(TableModel.class).stream()
+        .filter(table -> slotsOf(table).isPresent())
+        .allMatch(table -> rowOf(table, Stored.Census.class).orElseThrow().keys() == keysIn(table));
+  }
+
+  private long keysIn(TableModel table) {
+    return table.committed().rows().stream()
+        .filter(row -> row.value() instanceof Stored.Data(Cell cell) && cell.isPresent())
+        .filter(row -> belongs(row, table))
+        .count();
+  }
+
+  private boolean belongs(Disk.Row row, TableModel table) {
+    return Participant.slotOf(row).stream().allMatch(slotsOf(table).orElseThrow()::contains);
+  }
+
+  /** Whether the slot's lineage has tables in this check, and is not just a model. */
+  private boolean isReal(int slot, View view) {
+    return slot < Slots.COUNT
+        && view.all(TableModel.class).stream()
+            .anyMatch(table -> table.name().equals(founding.ownerOf(slot).name()));
+  }
+
+  private Optional<Span> slotsOf(TableModel table) {
+    return rowOf(table, Stored.Deed.class)
+        .map(Stored.Deed::slots)
+        .or(() -> founding.slotsOf(Integer.parseInt(table.name())).stream().findFirst());
+  }
+
+  private static long holders(List<Span> spans, int slot) {
+    return spans.stream().filter(span -> span.contains(slot)).count();
+  }
+
+  private static <T> Optional<T> rowOf(TableModel table, Class<T> type) {
+    return table.committed().rows().stream()
+        .map(Disk.Row::value)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.piecewise.store.participant.checks;
+
+import static dev.piecewise.store.participant.checks.Participants.PLAIN;
+import static dev.piecewise.store.participant.checks.Participants.TIGHT;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
+import dev.piecewise.store.contracts.shard.model.AnyDirector;
+import dev.piecewise.store.contracts.shard.model.Errand;
+import java.util.List;
+
+/**
+ * The first shard splits, and its child too, while transactions, reads and crashes are in flight.
+ */
+final class SplitChecks {
+  private static final Habits ONCE = new Habits(1, false, false, Integer.MAX_VALUE);
+  private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
+  private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
+  private static final Habits MEASURED = new Habits(2, false, true, 2);
+
+  private static final AnyDirector.Habits ORDERS_ONCE = new AnyDirector.Habits(1, false, false);
+  private static final AnyDirector.Habits INSISTS = new AnyDirector.Habits(2, true, false);
+  private static final AnyDirector.Habits WAVERS = new AnyDirector.Habits(2, true, true);
+
+  private static final Bounds CALM = Bounds.standard().mishaps(0).timers(0);
+  private static final Bounds STORMY =
+      Bounds.standard().crashes(3).damagedDisks(1).duplicates(6).mishaps(8);
+
+  private static final String ACROSS = "committed across a split";
+
+  private SplitChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        straddling(), crashing(), bank(), ids(), surveys(), largeValues(), calledOff(), progress());
+  }
+
+  /** Every moment at which the slots can be given up, in the life of an attempt on both sides. */
+  private static Check straddling() {
+    return Cluster.of(PLAIN, 1, 1)
+        .splitting(ORDERS_ONCE, 1, Workloads.CUT)
+        .allReal("participant.split.straddling", Workloads.ONE_STRADDLER, ONCE)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reachesMark(ACROSS, "turned a request away", "finished a split")
+        .search(Search.exhaustive(CALM.inFlight(2).queued(3)));
+  }
+
+  private static Check crashing() {
+    return Cluster.of(PLAIN, 1)
+        .splitting(new AnyDirector.Habits(2, false, false), 1, Workloads.CUT)
+        .refinement("participant.split.crashing", List.of(), ONCE)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reachesMark("recovered a bequest", "dropped an earlier copy", "finished a split")
+        .search(Search.exhaustive(CALM.crashes(1).timers(1).duplicates(1).inFlight(2).queued(3)));
+  }
+
+  private static Check bank() {
+    return Cluster.of(TIGHT, 2, 2, 1)
+        .splitting(INSISTS, 2, Workloads.CUT, Workloads.SECOND_CUT)
+        .moving()
+        .allReal("participant.split.bank", Workloads.SPLIT_BANK, ERRATIC)
+        .invariant("nobody is overdrawn", Books::noneOverdrawn)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reaches("two splits", SplitChecks::splitTwice)
+        .reaches("three crashes", view -> view.crashes() == 3)
+        .reachesMark(ACROSS, "recovered a bequest", "forgot votes", "moved")
+        .search(Search.deep(STORMY, 1_000, 1_500));
+  }
+
+  private static Check ids() {
+    return refinement("ids", Cluster.of(TIGHT, 2, 1), Workloads.SPLIT_IDS);
+  }
+
+  private static Check surveys() {
+    return refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SPLIT_SURVEYS);
+  }
+
+  private static Check largeValues() {
+    return Cluster.of(TIGHT, 2, 1)
+        .splitting(INSISTS, 1, Workloads.CUT)
+        .allReal("participant.split.large-values", Workloads.LARGE_VALUES, THOROUGH)
+        .invariant("bodies match outlines", Books::bodiesMatchOutlines)
+        .reachesMark("finished a split", "fetched a large value")
+        .search(Search.deep(STORMY, 300, 800));
+  }
+
+  private static Check calledOff() {
+    return Cluster.of(PLAIN, 2)
+        .splitting(WAVERS, 2, Workloads.SECOND_CUT, Workloads.CUT)
+        .moving()
+        .refinement("participant.split.called-off", Workloads.WRITE_AND_READ, THOROUGH)
+        .reachesMark("called a split off", "finished a split", "moved")
+        .search(Search.deep(STORMY, 60, 400));
+  }
+
+  private static Check progress() {
+    return Cluster.of(TIGHT, 2, 1)
+        .splitting(INSISTS, 2, Workloads.CUT, Workloads.SECOND_CUT)
+        .allReal("participant.split.progress", Workloads.SPLIT_IDS, THOROUGH)
+        .finishes("every order is answered", view -> view.only(AnyDirector.class).isAnswered())
+        .finishes("no key stays locked", Books::noKeyIsLocked)
+        .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
+        .reaches("two splits", SplitChecks::splitTwice)
+        .search(Search.deep(STORMY, 200, 400));
+  }
+
+  private static Check refinement(String name, Cluster cluster, List<Errand> errands) {
+    return cluster
+        .splitting(INSISTS, 1, Workloads.CUT, Workloads.SECOND_CUT)
+        .refinementBesideReal("participant.split." + name, errands, MEASURED)
+        .reaches("two splits", SplitChecks::splitTwice)
+        .search(Search.deep(STORMY, 40, 600));
+  }
+
+  private static boolean splitTwice(View view) {
+    return view.only(AnyDirector.class).splitsDone() == 2;
+  }
+}
