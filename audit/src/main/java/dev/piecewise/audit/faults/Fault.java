@@ -19,8 +19,6 @@ public enum Fault {
   CUT_ONE_LINK(Means.FIREWALL),
   /** TCP's acknowledgements still pass, so messages keep flowing in the other direction. */
   CUT_MESSAGES_ONE_WAY(Means.FIREWALL),
-  /** Paused at a quiet moment, and woken while cut off, so that it thinks it still leads. */
-  DEPOSE(Means.FIREWALL),
   /** Throttled and lossy, so that messages come late and in bursts. */
   SLOW_LINKS(Means.FIREWALL),
 

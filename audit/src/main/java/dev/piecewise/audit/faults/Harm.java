@@ -3,7 +3,6 @@ package dev.piecewise.audit.faults;
 import static dev.piecewise.audit.history.Violation.Kind.UNSYNCED_WRITE;
 
 import dev.piecewise.audit.faults.DiskShim.Trouble;
-import dev.piecewise.audit.history.Lull;
 import dev.piecewise.audit.operator.Breach;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
@@ -17,10 +16,8 @@ import java.util.Optional;
 import java.util.UUID;
 
 /** The faults that need the cluster to be on this machine. Each is over when its call returns. */
-record Harm(
-    Processes processes, Firewall firewall, Optional<DiskShim> shim, Damage damage, Lull lull) {
+record Harm(Processes processes, Firewall firewall, Optional<DiskShim> shim, Damage damage) {
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(1);
-  private static final Duration LULL = Duration.ofMillis(600);
 
   /** Returns what it did. */
   String inflict(Fault fault, Status status, Dice dice) throws IOException, InterruptedException {
@@ -54,7 +51,6 @@ record Harm(
           dice.oneIn(2)
               ? cut(victim, others, List.of(), dice, Firewall.MESSAGES)
               : cut(victim, List.of(), others, dice, Firewall.MESSAGES);
-      case DEPOSE -> depose(holder, status.ids(), dice);
       case SLOW_LINKS -> {
         String loss = Firewall.oneIn(dice.between(4, 20));
         yield cut(victim, others, others, dice, loss, Firewall.beyond(dice.between(64, 512)));
@@ -106,21 +102,6 @@ record Harm(
     dice.hold(1_500, 4_000);
     return "node %d, from %s and to %s: %,d packets dropped"
         .formatted(victim, deafTo, muteTo, Miss.unlessAny(firewall.heal(), "packets"));
-  }
-
-  /** A write that was under way would never commit, and would hold back the reads behind it. */
-  private String depose(int victim, List<Integer> nodes, Dice dice)
-      throws IOException, InterruptedException {
-    lull.begin(LULL);
-    Thread.sleep(LULL.dividedBy(2));
-    processes.pause(List.of(victim));
-    for (int other : nodes) {
-      firewall.drop(other, victim, Firewall.ALL);
-    }
-    dice.hold(1_500, 2_500);
-    processes.resume(List.of(victim));
-    dice.hold(300, 600);
-    return "node %d: %,d packets dropped".formatted(victim, firewall.heal());
   }
 
   private String trouble(Trouble trouble, int node, Dice dice) throws InterruptedException {

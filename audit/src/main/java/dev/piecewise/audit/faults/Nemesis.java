@@ -1,7 +1,6 @@
 package dev.piecewise.audit.faults;
 
 import dev.piecewise.audit.faults.Fault.Means;
-import dev.piecewise.audit.history.Lull;
 import dev.piecewise.audit.history.Stopwatch;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
@@ -34,7 +33,6 @@ public final class Nemesis implements AutoCloseable {
   /** Empty if the cluster is on other machines. */
   private final Optional<Harm> harm;
 
-  private final Lull lull = new Lull();
   private final Thread lastResort = new Thread(this::relent);
   private final List<Event> inflicted = new ArrayList<>();
 
@@ -63,12 +61,7 @@ public final class Nemesis implements AutoCloseable {
     Map<String, String> environment = shim.map(DiskShim::environment).orElse(Map.of());
     var processes = new Processes(operator.verbs(), folder, first.ids(), environment);
     return new Harm(
-        processes, new Firewall(first.peerAddresses()), shim, new Damage(processes, attic), lull);
-  }
-
-  /** For the clients to heed. */
-  public Lull lull() {
-    return lull;
+        processes, new Firewall(first.peerAddresses()), shim, new Damage(processes, attic));
   }
 
   public Optional<Processes> processes() {

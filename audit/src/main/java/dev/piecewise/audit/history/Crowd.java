@@ -32,12 +32,10 @@ final class Crowd {
   /** The others stay, to hear what it says in the end. */
   private static final Duration PATIENT = Duration.ofSeconds(20);
 
-  private final Lull lull;
   private final BooleanSupplier stopping;
   private volatile Round round;
 
-  Crowd(Round first, Lull lull, BooleanSupplier stopping) {
-    this.lull = lull;
+  Crowd(Round first, BooleanSupplier stopping) {
     this.round = first;
     this.stopping = stopping;
   }
@@ -56,9 +54,8 @@ final class Crowd {
           each < TELLERS
               ? in -> new Teller(in.recorder(), in.names(), random)
               : in -> new ListClient(in.names(), random);
-      IntSupplier rest = () -> REST_MILLIS + lull.remainingMillis();
       Duration patience = each % 4 == 0 ? PATIENT : HASTY;
-      clients.add(new Member(habit, () -> random.nextInt(nodes), patience, rest));
+      clients.add(new Member(habit, () -> random.nextInt(nodes), patience, () -> REST_MILLIS));
     }
     for (int node = 0; node < nodes; node++) {
       int home = node;

@@ -57,12 +57,12 @@ public final class Workload implements AutoCloseable {
   }
 
   /** Starts so many crowds of clients, each on keys of its own. */
-  public void start(long seed, int crowds, Lull lull) throws IOException, InterruptedException {
+  public void start(long seed, int crowds) throws IOException, InterruptedException {
     var seeds = new SplittableRandom(seed);
     for (int each = 0; each < crowds; each++) {
       Saved first = newRound();
       first.round().open(0);
-      var crowd = new Crowd(first.round(), lull, () -> stopping);
+      var crowd = new Crowd(first.round(), () -> stopping);
       crowd.clients(seeds).forEach(client -> clients.add(threads.submit(client)));
       clients.add(threads.submit(() -> usher(crowd, first)));
     }

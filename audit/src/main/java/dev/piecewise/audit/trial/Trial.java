@@ -85,7 +85,7 @@ public final class Trial {
       try (var workload = new Workload(cluster.nodes(), clock, history, operator.recovery())) {
         try (Load load =
             ledger.offer(Traffic.endless(plan.rate(), plan.warmUp()), this::noteWait)) {
-          workload.start(plan.seed(), plan.crowds(), nemesis.lull());
+          workload.start(plan.seed(), plan.crowds());
           load.awaitWarmUp();
           strike(nemesis, kinds, workload);
           load.stop();
