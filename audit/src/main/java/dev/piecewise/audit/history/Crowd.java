@@ -14,6 +14,7 @@ import java.util.function.IntSupplier;
 final class Crowd {
   private static final int LIST_CLIENTS = 16;
   private static final int TELLERS = 8;
+  private static final int SCRIBES = 2;
   private static final int ACTS_PER_CONNECTION = 50;
   private static final int REST_MILLIS = 2;
   private static final int REST_AFTER_FAILURE_MILLIS = 18;
@@ -48,12 +49,9 @@ final class Crowd {
   List<Callable<Void>> clients(SplittableRandom seeds) {
     var clients = new ArrayList<Callable<Void>>();
     int nodes = round.recorder().nodeCount();
-    for (int each = 0; each < LIST_CLIENTS + TELLERS; each++) {
+    for (int each = 0; each < TELLERS + LIST_CLIENTS + SCRIBES; each++) {
       var random = seeds.split();
-      Function<Round, Habit> habit =
-          each < TELLERS
-              ? in -> new Teller(in.recorder(), in.names(), random)
-              : in -> new ListClient(in.names(), random);
+      Function<Round, Habit> habit = habitOf(each, random);
       Duration patience = each % 4 == 0 ? PATIENT : HASTY;
       clients.add(new Member(habit, () -> random.nextInt(nodes), patience, () -> REST_MILLIS));
     }
@@ -67,6 +65,15 @@ final class Crowd {
       }
     }
     return clients;
+  }
+
+  private static Function<Round, Habit> habitOf(int member, SplittableRandom random) {
+    if (member < TELLERS) {
+      return in -> new Teller(in.recorder(), in.names(), random);
+    }
+    return member < TELLERS + LIST_CLIENTS
+        ? in -> new ListClient(in.names(), random)
+        : in -> new Scribe(in.names(), random);
   }
 
   private static Function<Round, Habit> glancing(SplittableRandom random) {

@@ -81,7 +81,7 @@ final class Excerpt {
     for (Exchange each : operations) {
       List<Exchange> alike = operations.stream().filter(other -> repeats(other, each)).toList();
       if (alike.isEmpty() || each.equals(alike.getFirst()) || each.equals(alike.getLast())) {
-        lines.add(each.toString());
+        lines.add(each.toString().replaceAll("\\.{9,}", GAP));
       }
     }
     return lines;

@@ -29,6 +29,7 @@ final class Names {
   private final AtomicLong ids = new AtomicLong(1);
 
   private final AtomicLong quietLists = new AtomicLong();
+  private final AtomicLong slates = new AtomicLong(1);
 
   /** Every key and id has the prefix, which nobody else may use. */
   Names(String prefix) {
@@ -38,6 +39,10 @@ final class Names {
 
   static boolean isAccount(String key) {
     return key.contains("account:");
+  }
+
+  static boolean isSlate(String key) {
+    return key.contains("slate:");
   }
 
   List<String> accounts() {
@@ -81,6 +86,25 @@ final class Names {
   /** An absent list that no other client will write. */
   String newQuietList() {
     return prefix + "quiet:" + quietLists.getAndIncrement();
+  }
+
+  List<String> newSlate() {
+    return slate(slates.getAndIncrement());
+  }
+
+  /** As often as not one that is being written. */
+  List<String> someSlate(RandomGenerator random) {
+    long count = slates.get();
+    return slate(random.nextLong(random.nextBoolean() ? 0 : Math.max(0, count - 3), count));
+  }
+
+  /** The keys of every slate, in pairs. */
+  List<String> slates() {
+    return LongStream.range(0, slates.get()).mapToObj(this::slate).flatMap(List::stream).toList();
+  }
+
+  private List<String> slate(long number) {
+    return List.of(prefix + "slate:" + number + "a", prefix + "slate:" + number + "b");
   }
 
   /** Every list that may have been written, but for the receipts. */

@@ -53,6 +53,9 @@ record Round(Names names, Recorder recorder, Duration limit) {
     for (List<String> keys : batches(names.lists())) {
       insist(node, () -> List.of(command("MGET", keys)));
     }
+    for (List<String> keys : batches(names.slates())) {
+      insist(node, () -> List.of(command("MGET", keys)));
+    }
     insist(node, () -> List.of(command("MGET", names.accounts())));
   }
 

@@ -25,6 +25,10 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     UNSTEADY_ID,
     /** A snapshot with the wrong total, or a balance that its transfers cannot explain. */
     WRONG_MONEY,
+    /**
+     * A key that is overwritten or deleted shows an old value, a refused one, or half of a pair.
+     */
+    WRONG_VALUE,
     /** The ledger load's balances or journal entries are not those of its committed transfers. */
     WRONG_LEDGER,
     /** A write was acknowledged while no disk could sync. */

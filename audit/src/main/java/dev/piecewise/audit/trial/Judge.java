@@ -29,14 +29,24 @@ final class Judge {
   /** A pass means little unless each of these was seen at least so often under the faults. */
   private static final Map<String, Integer> ENOUGH =
       Map.of(
-          "APPEND answered", 500,
-          "MGET answered", 500,
-          "EXEC answered", 500,
-          "EXEC null", 10,
-          "EXEC EXECABORT", 10,
-          "TXN COMMITTED", 200,
-          "TXN DECLINED", 20,
-          "TXN IDREUSED", 10);
+          "APPEND answered",
+          500,
+          "MGET answered",
+          500,
+          "EXEC answered",
+          500,
+          "EXEC null",
+          10,
+          "DEL answered",
+          10,
+          "EXEC EXECABORT",
+          10,
+          "TXN COMMITTED",
+          200,
+          "TXN DECLINED",
+          20,
+          "TXN IDREUSED",
+          10);
 
   private final long loadEndNanos;
   private final Timeline timeline = new Timeline();

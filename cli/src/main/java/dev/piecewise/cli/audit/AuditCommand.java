@@ -145,11 +145,11 @@ public final class AuditCommand implements Callable<Integer> {
     OwnCluster.require(operator.run(List.of("status")));
     progress("Auditing with seed %d, into %s...".formatted(plan.seed(), dossier.path()));
     new Trial(plan, operator, dir, dossier, this::progress).run();
+    progress("Checking the history...");
     return judge(dossier);
   }
 
   private Report judge(Dossier dossier) throws IOException, InterruptedException {
-    progress("Checking the history...");
     var lines = new ArrayList<String>();
     if (marks != null && Files.isReadable(marks)) {
       lines.addAll(Files.readAllLines(marks));

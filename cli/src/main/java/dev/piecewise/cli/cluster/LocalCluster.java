@@ -176,7 +176,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     Instant deadline = Instant.now().plus(START_LIMIT);
     boolean launched = false;
     try {
-      List<Integer> silent = survey().silentAmong(ids);
+      List<Integer> silent = Survey.silentAmong(config, ids);
       while (!silent.isEmpty()) {
         for (int id : silent) {
           keepStarting(id, flags, spawned);
@@ -186,7 +186,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
               Exit.FAILED, "node " + silent.getFirst() + " runs but does not answer its clients.");
         }
         Thread.sleep(POLL);
-        silent = survey().silentAmong(ids);
+        silent = Survey.silentAmong(config, ids);
       }
       launched = true;
     } finally {

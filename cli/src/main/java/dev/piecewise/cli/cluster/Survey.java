@@ -48,7 +48,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
   /** Asks all nodes at once, and then any more that they know of. */
   public static Survey of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
-    askAll(given, 0, patience, reports);
+    askAll(given, idsFrom(0, given), patience, reports);
     Atlas atlas =
         reports.values().stream()
             .sorted(Comparator.comparing(NodeReport::epoch).reversed())
@@ -61,17 +61,23 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         given.withNodes(
             Stream.concat(given.nodes().stream(), atlas.config().nodes().stream().skip(known))
                 .toList());
-    askAll(config, known, patience, reports);
+    askAll(config, idsFrom(known, config), patience, reports);
     return new Survey(config, atlas, reports);
+  }
+
+  private static List<Integer> idsFrom(int first, ClusterConfig config) {
+    return IntStream.range(first, config.nodes().size()).boxed().toList();
   }
 
   /** A stranger at a node's address counts as silence. */
   private static void askAll(
-      ClusterConfig config, int first, Duration patience, Map<Integer, NodeReport> reports) {
+      ClusterConfig config,
+      List<Integer> ids,
+      Duration patience,
+      Map<Integer, NodeReport> reports) {
     String identity = config.identity();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int each = first; each < config.nodes().size(); each++) {
-        int id = each;
+      for (int id : ids) {
         threads.execute(
             () ->
                 ask(config.node(id).client(), "NODE", NodeReport.class, patience)
@@ -98,7 +104,10 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         config.nodes().stream().map(member -> member.client().resolve()).toList(), atlas::shardOf);
   }
 
-  List<Integer> silentAmong(List<Integer> ids) {
+  /** Asks only these nodes, so that no other one's silence costs time. */
+  static List<Integer> silentAmong(ClusterConfig config, List<Integer> ids) {
+    Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
+    askAll(config, ids, SILENCE, reports);
     return ids.stream().filter(id -> !reports.containsKey(id)).toList();
   }
 

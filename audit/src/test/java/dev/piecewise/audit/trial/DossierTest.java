@@ -1,0 +1,96 @@
+package dev.piecewise.audit.trial;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.piecewise.audit.faults.Event;
+import dev.piecewise.audit.history.Violation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A saved run is judged from its files alone. */
+class DossierTest {
+  private static final long BEGAN_UNIX_SECONDS = 1_000;
+  private static final String WRITE = "[1,0,10,[\"APPEND\",\"x\",\"a,\"],20,2]\n";
+
+  @TempDir Path dir;
+
+  @Test
+  void aViolationInAnyRoundFailsTheRun() throws Exception {
+    saveRound(0, WRITE + "[2,1,30,[\"GET\",\"x\"],40,\"$a,\"]\n");
+    saveRound(1, WRITE + "[2,1,30,[\"GET\",\"x\"],40,null]\n");
+    Report report = saved(List.of()).judge(List.of());
+    assertThat(report.verdict()).isEqualTo("fail");
+    assertThat(report.operations()).isEqualTo(4);
+    assertThat(report.violations())
+        .singleElement()
+        .satisfies(cycle -> assertThat(cycle.evidence()).hasSize(2));
+  }
+
+  @Test
+  void aClusterThatDidNotHealFailsWhateverItsHistory() throws Exception {
+    saveRound(0, WRITE);
+    var breach = new Violation(Violation.Kind.UNAVAILABLE, "shard 3 is degraded");
+    assertThat(saved(List.of(breach)).judge(List.of()).verdict()).isEqualTo("fail");
+  }
+
+  @Test
+  void refusalsAndSilenceAreNoPass() throws Exception {
+    saveRound(0, "[1,0,10,[\"GET\",\"x\"],20,\"-TRYAGAIN\"]\n[1,0,30,[\"GET\",\"x\"]]\n");
+    Report report = saved(List.of()).judge(List.of());
+    assertThat(report.verdict()).isEqualTo("inconclusive");
+    assertThat(report.operations()).isZero();
+  }
+
+  @Test
+  void faultsFromElsewhereArePlacedByTheWallClock() throws Exception {
+    saveRound(0, WRITE);
+    Report report =
+        saved(List.of())
+            .judge(List.of("900 901 before-the-run", "1002 1003.5 power-loss rack <7>"));
+    assertThat(report.faults()).containsExactly(new Event("power-loss", "rack <7>", 2, 3.5, null));
+    assertThat(Files.readString(Path.of(report.page()))).contains(">power-loss<", "rack &lt;7>");
+  }
+
+  @Test
+  void aHistoryThatIsCutShortIsNotJudged() throws Exception {
+    Path round = saveRound(0, WRITE);
+    byte[] whole = Files.readAllBytes(round);
+    Files.write(round, Arrays.copyOf(whole, whole.length - 4));
+    Dossier dossier = saved(List.of());
+    assertThatIllegalArgumentException().isThrownBy(() -> dossier.judge(List.of()));
+  }
+
+  private Path saveRound(int number, String lines) throws IOException {
+    Path file = Files.createDirectories(dir.resolve("history")).resolve(number + ".jsonl.gz");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(lines.getBytes(UTF_8));
+    }
+    return file;
+  }
+
+  private Dossier saved(List<Violation> breaches) throws IOException {
+    var dossier = new Dossier(dir);
+    dossier.save(
+        new Run(
+            1,
+            BEGAN_UNIX_SECONDS * 1_000,
+            10,
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            null,
+            List.of(),
+            breaches));
+    return dossier;
+  }
+}
