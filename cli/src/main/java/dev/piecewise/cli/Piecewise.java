@@ -17,6 +17,8 @@ import dev.piecewise.cli.cluster.SplitCommand;
 import dev.piecewise.cli.cluster.StartCommand;
 import dev.piecewise.cli.cluster.StatusCommand;
 import dev.piecewise.cli.cluster.UpCommand;
+import dev.piecewise.cli.conform.BenchRecordingCommand;
+import dev.piecewise.cli.conform.ConformCommand;
 import dev.piecewise.runtime.StartRefused;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +51,8 @@ import picocli.CommandLine.ScopeType;
       AddCommand.class,
       BenchCommand.class,
       AuditCommand.class,
+      ConformCommand.class,
+      BenchRecordingCommand.class,
     })
 public final class Piecewise {
   private Piecewise() {}

@@ -75,6 +75,14 @@ public interface Context {
     return choose(2) == 1;
   }
 
+  /**
+   * For models: any number at all from 0 up, such as a statistic that promises nothing. A search
+   * tries only those below {@code searched}.
+   */
+  default long chooseCount(int searched) {
+    return choose(searched);
+  }
+
   /** Differs from that of every other start of this machine. Compare it only for equality. */
   long incarnation();
 

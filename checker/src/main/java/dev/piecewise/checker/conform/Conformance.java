@@ -23,6 +23,9 @@ import java.util.function.BiPredicate;
  * @param excerpts where those are written
  */
 public record Conformance(Path scratch, Path excerpts) {
+  /** The name of a finding that is about a gap, not a follower. */
+  public static final String GAP = "the recording";
+
   /** Enough to show how a violation came about. */
   private static final int EXCERPT_ENTRIES = 200;
 
@@ -77,10 +80,7 @@ public record Conformance(Path scratch, Path excerpts) {
 
     var findings = new ArrayList<Finding>();
     followers.forEach((it, progress) -> findings.add(finding(it, progress, files.get(it.name()))));
-    gap.map(
-            it ->
-                new Finding(
-                    "recording", Verdict.INCONCLUSIVE, 0, it.getMessage(), Optional.empty()))
+    gap.map(it -> new Finding(GAP, Verdict.INCONCLUSIVE, 0, it.getMessage(), Optional.empty()))
         .ifPresent(findings::add);
     return findings;
   }

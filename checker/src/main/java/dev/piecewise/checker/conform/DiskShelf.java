@@ -17,6 +17,9 @@ final class DiskShelf<K, V> implements Shelf<K, V> {
   private static final class Item<V> {
     V value;
     boolean unsaved;
+
+    /** So a value that comes and goes in memory needs no deletion. */
+    boolean neverSaved;
   }
 
   private final Attic attic;
@@ -37,7 +40,10 @@ final class DiskShelf<K, V> implements Shelf<K, V> {
   @Override
   public V get(K key) {
     Item<V> item = item(key, true);
-    if (item.value != null && !(item.value instanceof Record)) {
+    if (item.value != null
+        && !(item.value instanceof Record
+            || item.value instanceof Bytes
+            || item.value instanceof Enum<?>)) {
       change(item, item.value);
     }
     return item.value;
@@ -68,6 +74,7 @@ final class DiskShelf<K, V> implements Shelf<K, V> {
         item = new Item<>();
         byte[] stored = needsValue && anyOnDisk ? attic.table.get(attic.rowKey(number, key)) : null;
         item.value = stored == null ? null : (V) attic.unpickle(stored);
+        item.neverSaved = stored == null && (needsValue || !anyOnDisk);
         attic.itemCameIn(stored == null ? 0 : stored.length);
       }
       recent.put(key, item);
@@ -127,8 +134,9 @@ final class DiskShelf<K, V> implements Shelf<K, V> {
     var rows = new ArrayList<ScratchTable.Row>();
     items.forEach(
         (key, item) -> {
-          if (item.unsaved) {
+          if (item.unsaved && (item.value != null || !item.neverSaved)) {
             item.unsaved = false;
+            item.neverSaved = false;
             byte[] value = item.value == null ? null : attic.pickle(item.value);
             rows.add(new ScratchTable.Row(attic.rowKey(number, key), value));
           }

@@ -31,7 +31,18 @@ public final class Excerpt {
   private final List<Entry> entries = new ArrayList<>();
 
   /** What came of replaying one. */
-  public record Replayed(String name, List<Entry> entries, Optional<Unexplained> violation) {}
+  public record Replayed(String name, List<Entry> entries, Optional<Unexplained> violation) {
+    public String report() {
+      var text = new StringBuilder();
+      for (Entry entry : entries) {
+        text.append("%12d  %s%n".formatted(entry.stamp(), entry));
+      }
+      return text
+          + violation
+              .map(it -> "Violated: %s, where %s%n%s".formatted(name, it.entry(), it.getMessage()))
+              .orElse("The model explains all of this now.");
+    }
+  }
 
   /** Begins here. The follower's shelves go on noting what is asked of them. */
   Excerpt(Follower from) {

@@ -4,7 +4,7 @@ package dev.piecewise.checker.conform;
  * A model that keeps up with a recording. A {@link Searching} one needs no help, and suits a small
  * model with little traffic. A {@link Guided} one keeps up with a busy service.
  */
-public sealed interface Follower permits Guided, Searching {
+public sealed interface Follower permits Guided, Searching, Follower.Stranded {
   /** What is checked, such as "the log of shard 7". It differs from every other follower's. */
   String name();
 
@@ -18,4 +18,17 @@ public sealed interface Follower permits Guided, Searching {
 
   /** How many messages the model has taken, or been seen to send. */
   long explained();
+
+  /** Stands in for a follower whose starting state cannot be had. */
+  record Stranded(String name, String why) implements Follower {
+    @Override
+    public void follow(Entry entry) {
+      throw new Lost(why);
+    }
+
+    @Override
+    public long explained() {
+      return 0;
+    }
+  }
 }

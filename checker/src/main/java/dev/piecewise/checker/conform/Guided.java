@@ -133,8 +133,7 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
       if (place < 0) {
         return false;
       }
-      Iterator<?> choices = move.choices().iterator();
-      var context = new Handling(entry.machine(), options -> choose(move, choices, options));
+      var context = new Handling(entry.machine(), new Told(move, move.choices().iterator(), entry));
       menu.steps.get(place).accept(context);
       if (!context.sent.isEmpty()) {
         if (!maySend) {
@@ -145,8 +144,12 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
       }
       return true;
     }
+  }
 
-    private int choose(Move move, Iterator<?> choices, List<?> options) {
+  /** Chooses as a move says. */
+  private record Told(Move move, Iterator<?> choices, Entry entry) implements Handling.Chooser {
+    @Override
+    public int among(List<?> options) {
       if (!choices.hasNext()) {
         for (int place = 0; place < options.size(); place++) {
           if (move.preferred().contains(options.get(place))) {
@@ -164,6 +167,11 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
                 .formatted(move.name(), choice, some(options)));
       }
       return place;
+    }
+
+    @Override
+    public long count(int searched) {
+      return choices.hasNext() && choices.next() instanceof Long count ? Math.max(0, count) : 0;
     }
   }
 

@@ -7,7 +7,6 @@ import dev.piecewise.machine.Ref;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** The context of one step of a model, which may choose and send and do nothing else. */
@@ -26,11 +25,20 @@ final class Handling implements ModelContext {
 
   final List<Letter> sent = new ArrayList<>(2);
 
-  private final ToIntFunction<List<?>> chooser;
+  /** Makes a step's choices. */
+  interface Chooser {
+    /** The place of one of the options. */
+    int among(List<?> options);
+
+    default long count(int searched) {
+      return among(IntStream.range(0, searched).boxed().toList());
+    }
+  }
+
+  private final Chooser chooser;
   private Ref<?> self;
 
-  /** The chooser is given the options, and returns the place of one. */
-  Handling(Ref<?> self, ToIntFunction<List<?>> chooser) {
+  Handling(Ref<?> self, Chooser chooser) {
     this.self = self;
     this.chooser = chooser;
   }
@@ -53,7 +61,12 @@ final class Handling implements ModelContext {
 
   @Override
   public <T> T choose(List<T> options) {
-    return options.get(chooser.applyAsInt(options));
+    return options.get(chooser.among(options));
+  }
+
+  @Override
+  public long chooseCount(int searched) {
+    return chooser.count(searched);
   }
 
   @Override

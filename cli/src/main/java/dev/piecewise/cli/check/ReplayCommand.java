@@ -4,10 +4,13 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.conform.Excerpt;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.cli.Exit;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +32,13 @@ public final class ReplayCommand implements Callable<Integer> {
   private Path file;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     try {
+      if (Files.isRegularFile(file) && Excerpt.isOne(file)) {
+        Excerpt.Replayed replayed = Excerpt.replay(file);
+        System.out.println(replayed.report());
+        return replayed.violation().isPresent() ? Exit.FAILED : Exit.HELD;
+      }
       Replay replay = checkOf(TraceFile.read(file)).replay(file);
       System.out.println(replay.report());
       return replay.violation().isPresent()

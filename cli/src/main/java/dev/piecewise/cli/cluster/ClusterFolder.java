@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -41,6 +42,22 @@ public record ClusterFolder(Path path) {
 
   public Path log(int node) {
     return path.resolve("node-" + node + ".log");
+  }
+
+  /** The recording of each node that has one. */
+  public List<Path> recordings() {
+    ClusterConfig config =
+        config()
+            .orElseThrow(() -> new Exit(Exit.BAD_INPUT, "there is no cluster in " + path + "."));
+    List<Path> folders =
+        IntStream.range(0, config.nodes().size())
+            .mapToObj(node -> config.tuning().recording().folderOf(node, data(node)))
+            .filter(Files::exists)
+            .toList();
+    if (folders.isEmpty()) {
+      throw new Exit(Exit.BAD_INPUT, "the cluster has no recording: run up with --record all.");
+    }
+    return folders;
   }
 
   Path pidFile(int node) {

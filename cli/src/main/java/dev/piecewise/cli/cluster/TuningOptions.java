@@ -2,7 +2,9 @@ package dev.piecewise.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.piecewise.store.server.node.RecordingPlan;
 import dev.piecewise.store.server.node.Tuning;
+import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The flags for a {@link Tuning}. One that is not given leaves its setting as it was. */
@@ -65,7 +67,26 @@ final class TuningOptions {
       description = "Splits any shard that has more keys. Default: 0, for never.")
   private Long splitAtKeys;
 
+  @Option(
+      names = "--record",
+      paramLabel = "SHARDS",
+      description = "Records for conform: all, a share such as 10%%, a list such as 3,7, or none.")
+  private String recordedShards;
+
+  @Option(
+      names = "--record-to",
+      paramLabel = "D",
+      description = "Gets a recording for each node. Default: beside each node's data folder.")
+  private Path recordingFolder;
+
+  @Option(
+      names = "--record-limit",
+      paramLabel = "MIB",
+      description = "A node stops recording after this much. Default: 16384.")
+  private Integer recordingLimitMib;
+
   Tuning applyTo(Tuning before) {
+    RecordingPlan recording = before.recording();
     return new Tuning(
         requireNonNullElse(allowFlush, before.allowFlush()),
         requireNonNullElse(retentionSeconds, before.retentionSeconds()),
@@ -76,6 +97,12 @@ final class TuningOptions {
         requireNonNullElse(repairAfterSeconds, before.repairAfterSeconds()),
         requireNonNullElse(balance, before.balance()),
         requireNonNullElse(balanceAfterSeconds, before.balanceAfterSeconds()),
-        requireNonNullElse(splitAtKeys, before.splitAtKeys()));
+        requireNonNullElse(splitAtKeys, before.splitAtKeys()),
+        new RecordingPlan(
+            requireNonNullElse(recordedShards, recording.shards()),
+            recordingFolder == null
+                ? recording.folder()
+                : recordingFolder.toAbsolutePath().toString(),
+            requireNonNullElse(recordingLimitMib, recording.limitMib())));
   }
 }

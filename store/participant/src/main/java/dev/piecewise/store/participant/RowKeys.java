@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * v stamp attempt  Cast
  * </pre>
  */
-final class RowKeys {
+public final class RowKeys {
   static final Bytes WATERMARKS = Bytes.of("sw");
   static final Bytes GENERATION = Bytes.of("sg");
   static final Bytes CENSUS = Bytes.of("mc");
@@ -120,7 +120,7 @@ final class RowKeys {
   }
 
   /** The client's key or id in a row of data, a deletion or an id. */
-  static Bytes keyIn(Bytes row) {
+  public static Bytes keyIn(Bytes row) {
     return row.slice(PLACE_BYTES, row.length());
   }
 
@@ -143,6 +143,15 @@ final class RowKeys {
   static Bytes vote(Attempt attempt) {
     ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attempt.stamp());
     return Bytes.wrap(row.putLong(attempt.origin()).putLong(attempt.number()).array());
+  }
+
+  public static Attempt attemptIn(Bytes voteRow) {
+    return new Attempt(
+        voteRow.longAt(1), voteRow.longAt(1 + Long.BYTES), voteRow.longAt(1 + 2 * Long.BYTES));
+  }
+
+  public static boolean isId(Bytes row) {
+    return row.at(0) == ID;
   }
 
   /** Just before the votes with this stamp. */

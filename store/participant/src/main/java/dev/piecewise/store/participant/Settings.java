@@ -17,6 +17,9 @@ public record Settings(
     Copying copying,
     Duration forgettingPeriod,
     Optional<Retention> retention) {
+  /** In production, whatever the retention time. */
+  public static final int GENERATIONS_KEPT = 4;
+
   /**
    * The bounds on every queue.
    *
@@ -79,7 +82,7 @@ public record Settings(
         new Patience(Duration.ofMillis(25), 2, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(30),
-        Optional.of(new Retention(retention, 4, Duration.ofMillis(100))));
+        Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(100))));
   }
 
   int generationsKept() {

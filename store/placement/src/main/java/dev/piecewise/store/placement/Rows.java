@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** How charts and receipts are stored: a row for each entry, so that a change writes little. */
-final class Rows {
+public final class Rows {
   static final Bytes HELD = Bytes.of("held");
 
   private static final Bytes MEMBERS = Bytes.of("m");
@@ -31,7 +31,7 @@ final class Rows {
   }
 
   /** A chart, overlaid with the entries among some rows. */
-  static Chart chartIn(List<Disk.Row> rows, Chart base) {
+  public static Chart chartIn(List<Disk.Row> rows, Chart base) {
     List<Member> members = valuesIn(rows, Member.class);
     List<Group> groups = valuesIn(rows, Group.class);
     long epoch =

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * in the shards that they lead, and a node shares its shards with as many others as it can, so that
  * its death burdens them all a little.
  */
-final class Layout {
-  static final int REPLICAS = 3;
+public final class Layout {
+  public static final int REPLICAS = 3;
 
   private Layout() {}
 

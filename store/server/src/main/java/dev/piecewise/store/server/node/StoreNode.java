@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * One node of the store. Whatever stops it from starting is a {@link StartRefused}, with one
@@ -39,12 +40,11 @@ public final class StoreNode implements AutoCloseable {
   private Admin admin;
   private FrontDoor door;
 
-  private StoreNode(ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
+  private StoreNode(ClusterConfig config, int id, Path folder, UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
-    this.node =
-        Node.open(settings(id).onFailure(onFailure), Wiring.codec(), wiring.bindings(this::meet));
+    this.node = Node.open(more.apply(settings(id)), Wiring.codec(), wiring.bindings(this::meet));
   }
 
   private void meet(int peer, InetSocketAddress address) {
@@ -60,7 +60,7 @@ public final class StoreNode implements AutoCloseable {
       throw new StartRefused("Node " + id + " joined later, and founds nothing.");
     }
     requireEmpty(folder);
-    try (var founder = new StoreNode(config, id, folder, _ -> Runtime.getRuntime().halt(1))) {
+    try (var founder = new StoreNode(config, id, folder, settings -> settings)) {
       Chart chart = config.foundingChart();
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
@@ -79,7 +79,13 @@ public final class StoreNode implements AutoCloseable {
    */
   public static StoreNode start(
       ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
-    var started = new StoreNode(config, id, folder, onFailure);
+    RecordingPlan recording = config.tuning().recording();
+    var started =
+        new StoreNode(
+            config,
+            id,
+            folder,
+            it -> recording.applyTo(it, config, id, folder).onFailure(onFailure));
     try {
       started.serve();
       return started;

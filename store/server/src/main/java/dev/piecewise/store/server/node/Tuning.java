@@ -29,9 +29,10 @@ public record Tuning(
     Integer repairAfterSeconds,
     Boolean balance,
     Integer balanceAfterSeconds,
-    Long splitAtKeys) {
+    Long splitAtKeys,
+    RecordingPlan recording) {
   public static final Tuning DEFAULT =
-      new Tuning(null, null, null, null, null, null, null, null, null, null);
+      new Tuning(null, null, null, null, null, null, null, null, null, null, null);
 
   public Tuning {
     allowFlush = Objects.requireNonNullElse(allowFlush, false);
@@ -43,6 +44,7 @@ public record Tuning(
     repairAfterSeconds = Objects.requireNonNullElse(repairAfterSeconds, 30);
     balance = Objects.requireNonNullElse(balance, true);
     balanceAfterSeconds = Objects.requireNonNullElse(balanceAfterSeconds, 30);
+    recording = Objects.requireNonNullElse(recording, RecordingPlan.NONE);
     splitAtKeys = Objects.requireNonNullElse(splitAtKeys, 0L);
     ClusterConfig.require(
         repairAfterSeconds >= 2 && repairAfterSeconds <= 1_000_000_000,

@@ -63,7 +63,10 @@ public final class LogModel implements SharedModel<Log.Request> {
     this(name, members, spares, Shelves.IN_MEMORY.create(), 0);
   }
 
-  /** A log that has committed so many commands already, and whose replicas are all starting. */
+  /**
+   * A log that has committed so many commands already, and whose replicas are all starting. With no
+   * members, it waits to be founded.
+   */
   public LogModel(
       String name,
       List<Integer> members,
@@ -130,7 +133,12 @@ public final class LogModel implements SharedModel<Log.Request> {
       return;
     }
     switch (request) {
-      case Log.Found _ -> {}
+      case Log.Found(List<Integer> founders) -> {
+        if (members.isEmpty()) {
+          members = founders;
+          involved.addAll(founders);
+        }
+      }
       case Log.Retire() -> replica.retiring = true;
       case Log.Closed() -> {
         Require.ofSender(replica.closing, "Closed answers Closing");

@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.placement.Outcome.Reason;
 import dev.piecewise.store.contracts.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -114,10 +115,10 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
     if (request.outcome != null) {
       return;
     }
-    List<Outcome> excuses = excusesFor(request.change);
-    int choice = step.choose(excuses.size() + 1);
-    if (choice > 0) {
-      request.outcome = excuses.get(choice - 1);
+    var excuses = new ArrayList<>(List.of(Optional.<Outcome>empty()));
+    excusesFor(request.change).forEach(excuse -> excuses.add(Optional.of(excuse)));
+    request.outcome = step.choose(excuses).orElse(null);
+    if (request.outcome != null) {
       return;
     }
     switch (request.change) {

@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.Comparator;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -32,13 +33,23 @@ final class Ballot {
   /** Everyone who asked for the vote, and whether they are owed an answer. */
   final SortedMap<Ref<?>, Boolean> askers = new TreeMap<>(ByName.INSTANCE);
 
-  Ballot(PartName name) {
+  Ballot(PartName name, List<Past> pasts) {
     attempt = name.attempt();
     slot = name.slot();
+    for (Past past : pasts) {
+      vote = vote == null ? past.voteOn(name) : vote;
+    }
   }
 
   PartName name() {
     return new PartName(attempt, slot);
+  }
+
+  /** Whether a request is the first, or like it. One from the {@link Past} has lost its client. */
+  boolean agreesWith(Shard.Prepare next) {
+    return prepare == null
+        || prepare.equals(next)
+        || prepare.equals(new Shard.Prepare(attempt, next.age(), next.slots(), next.part(), null));
   }
 
   /** Takes another part's stance, and tells whether that decides the attempt. */
@@ -66,7 +77,7 @@ final class Ballot {
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */
   void offerResolution(Actions actions, boolean held, Lineage lineage) {
-    if (vote == null || vote instanceof Vote.No) {
+    if (vote == null || vote instanceof Vote.No || prepare == null) {
       return;
     }
     for (int other : prepare.slots()) {
@@ -87,7 +98,7 @@ final class Ballot {
 
   /** Any shard that has inherited the part may ask, by any map. */
   private void resolveAnyhow(int other, Lineage lineage, ModelContext context) {
-    int shard = context.choose(lineage.owners()).shard;
+    int shard = lineage.anyOwner(context).shard;
     Ref<Fellow.Message> asker = lineage.atlas.replica(shard, context);
     var resolve = new Fellow.Resolve(attempt, other, context.chooseBoolean(), asker);
     lineage.send(lineage.atlas.anyOwner(other, context), resolve, context);

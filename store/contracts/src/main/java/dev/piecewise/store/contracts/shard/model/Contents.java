@@ -56,6 +56,10 @@ public final class Contents {
     ids.put(id, outcome);
   }
 
+  public boolean knows(Bytes id) {
+    return ids.get(id) != null;
+  }
+
   /** How many keys have a value. */
   long keys(Span span) {
     return keys.subMap(span.first(), span.last() + 1).values().stream().mapToLong(it -> it).sum();

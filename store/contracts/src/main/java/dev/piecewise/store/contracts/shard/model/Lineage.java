@@ -12,9 +12,10 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -31,7 +32,7 @@ final class Lineage {
   final Span slots;
 
   private final int founder;
-  private final SortedMap<Integer, Member> members = new TreeMap<>();
+  private final NavigableMap<Integer, Member> members = new TreeMap<>();
 
   Lineage(ShardMap founding, int founder, Judge judge) {
     this.founder = founder;
@@ -39,6 +40,15 @@ final class Lineage {
     slots = founding.rangesOf(founder).getFirst().slots();
     member(founder).spans.add(slots);
     member(founder).judge = judge;
+  }
+
+  void resume(Past past) {
+    Member member = member(past.shard());
+    member.spans.clear();
+    member.spans.add(past.slots());
+    member.gifts.addAll(past.gifts());
+    member.judge = past.judge();
+    past.gifts().forEach(atlas::learn);
   }
 
   int founder() {
@@ -52,13 +62,24 @@ final class Lineage {
     return member(shard);
   }
 
-  List<Member> members() {
-    return List.copyOf(members.values());
+  /** The members whose steps are wanted. */
+  List<Member> among(Actions actions) {
+    Collection<Integer> shards = actions.among(Integer.class, members.keySet());
+    return shards.isEmpty() ? List.of() : shards.stream().map(members::get).toList();
   }
 
   /** The members that own slots. */
   List<Member> owners() {
     return members.values().stream().filter(member -> !member.spans.isEmpty()).toList();
+  }
+
+  /** The member of this id, if it owns slots. */
+  Optional<Member> owner(int shard) {
+    return Optional.ofNullable(members.get(shard)).filter(member -> !member.spans.isEmpty());
+  }
+
+  Member anyOwner(Context context) {
+    return members.get(context.choose(owners().stream().map(member -> member.shard).toList()));
   }
 
   Member ownerOf(int slot) {
@@ -134,7 +155,7 @@ final class Lineage {
   }
 
   void offer(Actions actions) {
-    for (Member member : members()) {
+    for (Member member : among(actions)) {
       member.offer(actions, gift -> inherit(member, gift), context -> weigh(member, context));
     }
   }
@@ -157,8 +178,8 @@ final class Lineage {
         member.shard,
         context.choose(atlas.nodesOf(member.shard)),
         context.choose(owned),
-        context.choose(MOST_KEYS + 1),
-        context.choose(MOST_KEYS + 1));
+        context.chooseCount(MOST_KEYS + 1),
+        context.chooseCount(MOST_KEYS + 1));
   }
 
   private Member member(int shard) {

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -67,8 +68,11 @@ final class Queries {
       if (query.served && query.request instanceof Shard.Read read && affected.test(read.part())) {
         Optional<Vote> vote = certainVote.apply(read.part());
         if (vote.isPresent() && !query.answers.contains(vote.get())) {
-          query.answers.add(vote.get());
-          query.answers.sort(Comparator.comparing(Vote::toString));
+          // In some fixed order, so that equal states look equal.
+          int place =
+              Collections.binarySearch(
+                  query.answers, vote.get(), Comparator.comparing(Vote::toString));
+          query.answers.add(Math.max(place, ~place), vote.get());
         }
       }
     }

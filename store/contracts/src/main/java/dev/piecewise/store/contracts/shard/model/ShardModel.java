@@ -23,9 +23,12 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -56,7 +59,9 @@ public final class ShardModel implements SharedModel<Object> {
 
   private final Lineage lineage;
   private final int lastGeneration;
-  private final Shelf<PartName, Ballot> ballots;
+
+  /** By attempt, and then by slot. */
+  private final Shelf<Attempt, SortedMap<Integer, Ballot>> ballots;
 
   /** The votes that wait for a decision. */
   private final SortedMap<PartName, Held> held = new TreeMap<>();
@@ -65,6 +70,7 @@ public final class ShardModel implements SharedModel<Object> {
   private final Watermarks watermarks = new Watermarks();
   private final Hints hints = new Hints();
   private final Contents contents;
+  private final List<Past> pasts = new ArrayList<>();
 
   /** A shard of the founding map, which starts with those of the {@code cells} that are its own. */
   public ShardModel(ShardMap map, int shard, Map<Bytes, Cell> cells, Aging aging) {
@@ -86,6 +92,34 @@ public final class ShardModel implements SharedModel<Object> {
     contents = new Contents(shelves);
   }
 
+  /** Has one of the lineage's shards go on from where it was. Only before any input. */
+  public void resume(Past past) {
+    pasts.add(past);
+    lineage.resume(past);
+    watermarks.resume(past);
+    for (Past.Undecided undecided : past.undecided()) {
+      Part part = undecided.prepare().part();
+      Ballot ballot = ballot(new PartName(undecided.prepare().attempt(), part.slot()));
+      ballot.prepare = undecided.prepare();
+      held.put(
+          ballot.name(),
+          new Held(part, undecided.voter(), ballot.vote, ballot.vote instanceof Vote.Yes));
+    }
+  }
+
+  public int ownerOf(int slot) {
+    return lineage.ownerOf(slot).shard;
+  }
+
+  /** Every span that a shard has owned, the present one last. */
+  public List<Span> spansOf(int shard) {
+    return lineage.owner(shard).map(member -> List.copyOf(member.spans)).orElse(List.of());
+  }
+
+  public boolean isYoungerThan(int shard, long generation) {
+    return lineage.owner(shard).filter(it -> it.judge.generation() < generation).isPresent();
+  }
+
   public int shard() {
     return lineage.founder();
   }
@@ -100,7 +134,15 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   public Optional<Vote> voteOn(PartName part) {
-    return Optional.ofNullable(ballots.get(part)).map(ballot -> ballot.vote);
+    return Optional.ofNullable(ballotsOn(part.attempt()).get(part.slot())).map(it -> it.vote);
+  }
+
+  /** What has been asked of the lineage in one attempt. */
+  public List<Shard.Prepare> preparesOf(Attempt attempt) {
+    return ballotsOn(attempt).values().stream()
+        .map(it -> it.prepare)
+        .filter(it -> it != null)
+        .toList();
   }
 
   /** Drops a read, scan or count, which it then cannot answer. That only makes it stricter. */
@@ -128,8 +170,7 @@ public final class ShardModel implements SharedModel<Object> {
         Require.ofSender(prepare.slots().contains(prepare.part().slot()), "all parts are named");
         Ballot ballot = ask(member, prepare.attempt(), prepare.part().slot(), prepare.client());
         if (serves(member, prepare.part().slots(), prepare.client())) {
-          boolean same = ballot.prepare == null || ballot.prepare.equals(prepare);
-          Require.ofSender(same, "an attempt asks one thing of a shard");
+          Require.ofSender(ballot.agreesWith(prepare), "an attempt asks one thing of a shard");
           ballot.prepare = prepare;
         }
       }
@@ -172,14 +213,15 @@ public final class ShardModel implements SharedModel<Object> {
 
   @Override
   public void offer(Actions actions) {
-    for (PartName name : actions.among(PartName.class, ballots.keys())) {
-      Ballot ballot = ballots.get(name);
-      boolean castable = isCastable(ballot);
-      if (castable) {
-        actions.will("vote on " + name, _ -> cast(ballot));
+    for (Attempt attempt : actions.among(Attempt.class, ballots.keys())) {
+      for (Ballot ballot : ballots.get(attempt).values()) {
+        boolean castable = isCastable(ballot);
+        if (castable) {
+          actions.will("vote on " + ballot.name(), _ -> cast(ballot));
+        }
+        ballot.offerResolution(actions, held.containsKey(ballot.name()), lineage);
+        ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
       }
-      ballot.offerResolution(actions, held.containsKey(name), lineage);
-      ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
     }
     queries.offer(actions, lineage, contents);
     watermarks.offer(actions, lineage, this::oldestUndecidedStamp);
@@ -205,8 +247,8 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   private void offerAging(Actions actions) {
-    for (Member member : lineage.owners()) {
-      if (member.judge.generation() < lastGeneration) {
+    for (Member member : lineage.among(actions)) {
+      if (member.judge != null && member.judge.generation() < lastGeneration) {
         actions.mishap(
             "age shard " + member.shard, _ -> change(member, member.judge.older(), _ -> true));
       }
@@ -296,15 +338,21 @@ public final class ShardModel implements SharedModel<Object> {
   /** Only the owner has to answer, but a former owner's deposed leader may repeat a vote. */
   private Ballot ask(Member member, Attempt attempt, int slot, Ref<?> asker) {
     Require.ofSender(lineage.slots.contains(slot), "requests follow a map that was once true");
-    var name = new PartName(attempt, slot);
-    Ballot ballot = ballots.get(name);
-    if (ballot == null) {
-      ballot = new Ballot(name);
-      ballots.put(name, ballot);
-    }
+    Ballot ballot = ballot(new PartName(attempt, slot));
     ballot.askers.merge(asker, serves(member, IntStream.of(slot), asker), Boolean::logicalOr);
     watermarks.saw(attempt);
     return ballot;
+  }
+
+  private Ballot ballot(PartName name) {
+    if (ballots.get(name.attempt()) == null) {
+      ballots.put(name.attempt(), new TreeMap<>());
+    }
+    return ballots.get(name.attempt()).computeIfAbsent(name.slot(), _ -> new Ballot(name, pasts));
+  }
+
+  private SortedMap<Integer, Ballot> ballotsOn(Attempt attempt) {
+    return Objects.requireNonNullElse(ballots.get(attempt), Collections.emptySortedMap());
   }
 
   private void survey(
@@ -336,11 +384,6 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   private List<Ballot> undecided(Attempt attempt) {
-    return held
-        .subMap(new PartName(attempt, 0), new PartName(attempt, Slots.COUNT))
-        .keySet()
-        .stream()
-        .map(ballots::get)
-        .toList();
+    return ballotsOn(attempt).values().stream().filter(it -> held.containsKey(it.name())).toList();
   }
 }

@@ -31,6 +31,13 @@ final class Watermarks {
   private final SlotMarks settled = new SlotMarks();
   private final SlotMarks sealed = new SlotMarks();
 
+  void resume(Past past) {
+    marks.addAll(List.of(past.marks().sealedBelow(), past.marks().votedBelow()));
+    marks.remove(0L);
+    sealed.raise(past.slots(), past.marks().sealedBelow());
+    settled.raise(Span.ALL, past.marks().forgottenBelow());
+  }
+
   void saw(Attempt attempt) {
     marks.add(attempt.stamp() + 1);
   }
@@ -100,7 +107,7 @@ final class Watermarks {
 
   /** A shard asks about the last slot of any range but its own. */
   private void askForSeal(Lineage lineage, ModelContext context) {
-    Member member = context.choose(lineage.owners());
+    Member member = lineage.anyOwner(context);
     List<Integer> slots =
         lineage.atlas.newest().ranges().stream()
             .map(ShardMap.Range::last)

@@ -1,0 +1,37 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Shelf;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+
+/**
+ * What a shard that has already served remembers, besides its keys and ids. A model that follows a
+ * recording starts from this.
+ *
+ * @param gifts what it has handed over
+ */
+public record Past(
+    int shard,
+    Span slots,
+    List<ShardMap.Range> gifts,
+    Judge judge,
+    Marks marks,
+    Shelf<Attempt, Vote> votes,
+    List<Undecided> undecided) {
+  /** Below these stamps, votes are forgotten, are cast no more, and have ever been cast. */
+  public record Marks(long forgottenBelow, long sealedBelow, long votedBelow) {}
+
+  /** Who asked is not remembered, so the request's client is null. */
+  public record Undecided(Shard.Prepare prepare, Judge voter) {}
+
+  /** Null if it has none. */
+  Vote voteOn(PartName part) {
+    boolean possible = slots.contains(part.slot()) && part.attempt().stamp() < marks.votedBelow();
+    return possible ? votes.get(part.attempt()) : null;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.piecewise.store.proof.conform;
+
+import dev.piecewise.checker.conform.Boundary;
+import dev.piecewise.checker.conform.Entry;
+import dev.piecewise.checker.conform.Guide;
+import dev.piecewise.checker.conform.Move;
+import dev.piecewise.checker.conform.Steering;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Shelf;
+import dev.piecewise.machine.Shelves;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.model.PartName;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.Stored;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Steers a {@link ShardModel}. The model's hidden steps are votes, hand-overs and aging, and it
+ * takes each when the real shard's log first commits it: nothing can show any earlier. A refusal
+ * waits until it is told.
+ *
+ * <p>The log says only <em>when</em>. What a vote is, the model works out from its own keys.
+ */
+final class ShardGuide implements Guide<ShardModel> {
+  static final Boundary BOUNDARY =
+      new Boundary(
+          Shard.REPLICA,
+          List.of(
+              Shard.REPLICA, Shard.CLIENT, Fellow.SHARD, Resharding.SHARD, Resharding.DIRECTOR));
+
+  /**
+   * An abort may overtake a vote that is cast but not yet committed. Then it is delivered again.
+   */
+  private final Shelf<Attempt, Entry> earlyAborts;
+
+  private final OpenQueries queries = new OpenQueries();
+
+  ShardGuide(Shelves shelves) {
+    earlyAborts = shelves.create();
+  }
+
+  @Override
+  public void notice(Entry entry, Steering<ShardModel> lineage) {
+    if (entry.message() instanceof Committed(int shard, List<Disk.Change> changes)) {
+      changes.forEach(change -> logged(shard, change, lineage));
+      for (Disk.Change change : changes) {
+        if (change instanceof Disk.Put(_, Stored.Deed deed) && !deed.gifts().isEmpty()) {
+          lineage.tryTo(Move.of("hand over in split " + deed.gifts().getLast().epoch(), shard));
+        }
+      }
+    } else if (entry.message() instanceof Shard.Decide(Attempt attempt, boolean commit)
+        && !commit) {
+      ShardModel model = lineage.model();
+      if (model.preparesOf(attempt).stream().anyMatch(it -> model.voteOn(nameOf(it)).isEmpty())) {
+        earlyAborts.put(attempt, entry);
+      }
+    }
+    queries.notice(entry, lineage.model()::giveUpOn);
+  }
+
+  private void logged(int shard, Disk.Change change, Steering<ShardModel> lineage) {
+    switch (change) {
+      case Disk.Put(Bytes row, Stored.Cast(Vote vote)) when !(vote instanceof Vote.Refused) ->
+          voted(shard, RowKeys.attemptIn(row), vote, lineage);
+      case Disk.Put(_, Stored.Generation generation) -> {
+        while (lineage.model().isYoungerThan(shard, generation.number())) {
+          lineage.take(Move.of("age shard " + shard, shard));
+        }
+      }
+      case Disk.Delete(Bytes row) when RowKeys.isId(row) ->
+          forget(shard, RowKeys.keyIn(row), lineage);
+      default -> {}
+    }
+  }
+
+  private void voted(int shard, Attempt attempt, Vote vote, Steering<ShardModel> lineage) {
+    for (Shard.Prepare prepare : lineage.model().preparesOf(attempt)) {
+      PartName part = nameOf(prepare);
+      if (lineage.model().ownerOf(part.slot()) == shard && lineage.model().voteOn(part).isEmpty()) {
+        if (!(vote instanceof Vote.Known)) {
+          // An id's deletion does not show in a batch that writes the id again.
+          prepare.part().claim().ifPresent(claim -> forget(shard, claim.id(), lineage));
+        }
+        cast(part, lineage);
+      }
+    }
+  }
+
+  private static void forget(int shard, Bytes id, Steering<ShardModel> lineage) {
+    if (lineage.model().contents().knows(id) && lineage.model().ownerOf(Slots.of(id)) == shard) {
+      lineage.tryTo(Move.of("forget id " + id, id));
+    }
+  }
+
+  /** If it cannot be cast, that is a violation only once the vote is told. */
+  private void cast(PartName part, Steering<ShardModel> lineage) {
+    if (lineage.tryTo(Move.of("vote on " + part, part.attempt()))) {
+      Optional.ofNullable(earlyAborts.get(part.attempt())).ifPresent(lineage::redeliver);
+    }
+  }
+
+  @Override
+  public void explain(Entry sent, Steering<ShardModel> lineage) {
+    Ref<?> to = sent.to();
+    switch (sent.message()) {
+      case Shard.Voted(Attempt read, _, Vote vote) when queries.has(read) ->
+          lineage.take(
+              vote == Vote.Refused.BUSY
+                  ? Move.of("be too busy for " + read, read)
+                  : Move.of("answer " + read, read).choosing(vote));
+      case Shard.Voted(Attempt attempt, int slot, Vote vote) ->
+          tell(to, new PartName(attempt, slot), vote instanceof Vote.Refused, vote, lineage);
+      case Fellow.Resolved(Attempt attempt, int slot, Fellow.Stance stance) ->
+          tell(to, new PartName(attempt, slot), stance == Fellow.Stance.NO, null, lineage);
+      case Shard.Forgotten(Attempt attempt, int slot) -> {
+        var part = new PartName(attempt, slot);
+        lineage.take(Move.of("forget, and tell " + to + " about " + part, attempt));
+      }
+      case Shard.Keys page -> explainPage(page, shardOf(sent.machine()), lineage);
+      case Shard.Counted(Attempt count, var slots, long keys) ->
+          lineage.take(Move.of("answer " + count + " for " + slots, count).choosing(keys));
+      case Shard.Hint hint -> lineage.take(Move.of("mislead " + to, to).choosing(hint));
+      case Fellow.Resolve resolve -> explainResolve(sent, resolve, lineage);
+      case Fellow.Seal(long below, int slot, var asker) ->
+          lineage.take(
+              Move.of("ask for a seal")
+                  .choosing(shardOf(asker), slot, below, asker.node(), shardOf(to), to.node()));
+      case Fellow.Settled settled ->
+          lineage.take(Move.of("tell " + to + " " + settled, settled.below()));
+      case Fellow.Message news -> lineage.take(Move.of("send news to " + to, to).choosing(news));
+      case Resharding.Report report -> lineage.take(report(to, report, shardOf(sent.machine())));
+      default -> {}
+    }
+  }
+
+  private void tell(
+      Ref<?> asker, PartName part, boolean refused, Vote vote, Steering<ShardModel> lineage) {
+    if (!refused && lineage.model().voteOn(part).isEmpty()) {
+      cast(part, lineage);
+    }
+    String verb = refused && lineage.model().voteOn(part).isEmpty() ? "refuse " : "tell ";
+    lineage.take(
+        Move.of(verb + asker + " about " + part, part.attempt())
+            .choosing(vote == Vote.Refused.BUSY));
+  }
+
+  private static void explainResolve(
+      Entry sent, Fellow.Resolve resolve, Steering<ShardModel> lineage) {
+    Ref<?> asker = resolve.asker();
+    Object[] choices = {
+      shardOf(asker), asker.node(), resolve.insists(), shardOf(sent.to()), sent.to().node()
+    };
+    for (Shard.Prepare own : lineage.model().preparesOf(resolve.attempt())) {
+      String name = "resolve " + nameOf(own) + " by slot " + resolve.slot() + " anyhow";
+      if (lineage.tryTo(Move.of(name, resolve.attempt()).choosing(choices))) {
+        return;
+      }
+    }
+  }
+
+  /** The page names no span, and a deposed leader may go by an old one. */
+  private static void explainPage(Shard.Keys page, int shard, Steering<ShardModel> lineage) {
+    Set<Object> wanted = new HashSet<>(Set.of(page.next()));
+    page.keys().forEach(key -> wanted.add(Optional.of(key)));
+    int reached = Cursors.slotOf(page.next() - 1);
+    lineage.model().spansOf(shard).reversed().stream()
+        .filter(span -> span.contains(reached))
+        .findFirst()
+        .map(span -> Move.of("answer " + page.attempt() + " for " + span, page.attempt()))
+        .ifPresent(move -> lineage.take(move.preferring(wanted)));
+  }
+
+  private static Move report(Ref<?> director, Resharding.Report report, int shard) {
+    String tell = "tell " + director + " ";
+    return switch (report) {
+      case Resharding.Moved moved -> Move.of(tell + "of move " + moved.epoch(), shard);
+      case Resharding.SplitDone done -> Move.of(tell + "of split " + done.epoch(), shard);
+      case Resharding.SplitOff off ->
+          Move.of(tell + "that split " + off.epoch() + " is off", shard);
+      case Resharding.Weight it ->
+          Move.of(tell + "the weight of shard " + shard, shard)
+              .choosing(it.leader(), it.slots(), it.keys(), it.keysCopied());
+    };
+  }
+
+  private static PartName nameOf(Shard.Prepare prepare) {
+    return new PartName(prepare.attempt(), prepare.part().slot());
+  }
+
+  private static int shardOf(Ref<?> replica) {
+    return Integer.parseInt(replica.name());
+  }
+}
