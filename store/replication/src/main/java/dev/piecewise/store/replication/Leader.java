@@ -195,7 +195,7 @@ final class Leader {
   private void moveMembers(Context context) {
     if (succession.isAchieved()) {
       client.membersChanged(succession.wanted(), context);
-      succession.want(List.of());
+      succession.finish();
       context.mark("members changed");
     }
     Membership next = succession.nextStep();

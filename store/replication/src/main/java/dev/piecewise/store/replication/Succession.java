@@ -11,6 +11,9 @@ import java.util.List;
  * <p>New members first catch up as learners, which only this leader knows of. Then a joint mark
  * commits, and then the final one (§4.3). Each step waits until the last mark has committed. A term
  * opens with a mark, so no change starts before the leader has committed in its own term.
+ *
+ * <p>A joint mark cannot be taken back, and stops the log unless the new members have a quorum. So
+ * it waits until a quorum of them has acknowledged a mark from after the request.
  */
 final class Succession {
   private final int handBackBeats;
@@ -39,6 +42,12 @@ final class Succession {
     wanted = members;
   }
 
+  /** The client has its members. It has just named the preferred leader, so that need not wait. */
+  void finish() {
+    wanted = List.of();
+    steadyBeats = handBackBeats;
+  }
+
   /** Whether the client should now be told that it has the members it wanted. */
   boolean isAchieved() {
     return isSettled() && log.members().voters().equals(wanted);
@@ -58,8 +67,8 @@ final class Succession {
             && members.includes(self.node())
             && wanted.stream()
                 .allMatch(
-                    node ->
-                        members.includes(node) || peers.at(node).keepsUpWith(log.commitIndex()));
+                    node -> members.includes(node) || peers.at(node).keepsUpWith(log.commitIndex()))
+            && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
     return ready ? new Membership(wanted, members.voters()) : null;
   }
 
@@ -67,6 +76,10 @@ final class Succession {
   int heir() {
     if (log.members().includes(self.node()) || !isSettled()) {
       return NOBODY;
+    }
+    int preferred = log.members().voters().getFirst();
+    if (peers.at(preferred).keepsUpWith(log.lastIndex())) {
+      return preferred;
     }
     return log.members().voters().stream()
         .max(Comparator.comparingLong(node -> peers.at(node).matched()))
@@ -96,6 +109,13 @@ final class Succession {
         .filter(_ -> isSettled())
         .findFirst()
         .orElse(NOBODY);
+  }
+
+  private boolean isInStep(int node) {
+    return node == self.node()
+        ? self.isTrusted()
+        : peers.at(node).keepsUpWith(log.commitIndex())
+            && peers.at(node).matched() >= log.lastMark().index();
   }
 
   private boolean isSettled() {

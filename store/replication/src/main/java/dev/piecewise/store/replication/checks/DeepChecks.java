@@ -75,6 +75,7 @@ final class DeepChecks {
             .reaches("50 messages in flight", view -> view.inFlight() >= 50)
             .search(onceFounded(STORMY, 500, 1_500)),
         moving(MOVING.safety("moving", RESTARTS)).search(onceFounded(STORMY, 2_000, 800)),
+        shrinkingOntoTheDead(),
         stormy(FIVE.safety("five", RESTARTS)).search(onceFounded(STORMY, 1_000, 600)),
         ALONE
             .progress("alone", INTACT_DISK)
@@ -90,6 +91,20 @@ final class DeepChecks {
             .reachesMark("snapshot installed")
             .search(onceFounded(STORMY, 3_000, 400)),
         moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
+  }
+
+  /** The member dies before the change is asked for, so the leader can know better. */
+  private static Check shrinkingOntoTheDead() {
+    int dead = 2;
+    return Group.ofThree(new Demand(2, 0, 0).changing(List.of(List.of(0, dead), List.of(dead, 3))))
+        .withSpares(3)
+        .safety("shrinking-onto-the-dead", Crash.FOR_GOOD)
+        .onlyWhile(
+            "nothing is asked until a member is gone",
+            view -> States.client(view).asked() == 0 || States.client(view).isGone(dead))
+        .invariant("no change begins that has no quorum", view -> !States.isChangingMembers(view))
+        .reaches("all is asked", view -> States.client(view).asked() == 4)
+        .search(onceFounded(Bounds.standard().crashes(1).timers(10), 2_000, 200));
   }
 
   private static Check moving(Check check) {

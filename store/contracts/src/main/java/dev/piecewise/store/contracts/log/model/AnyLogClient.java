@@ -170,10 +170,11 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
         });
   }
 
-  /** A change that adds a node which is gone may wait for ever. */
+  /** A change may wait for ever if it adds a node which is gone, or would leave no majority. */
   private boolean awaitsChange(Client client, List<Integer> members) {
     return client.wanted != null
-        && client.wanted.stream().noneMatch(node -> isGone(node) && !members.contains(node));
+        && client.wanted.stream().noneMatch(node -> isGone(node) && !members.contains(node))
+        && 2 * client.wanted.stream().filter(this::isGone).count() < client.wanted.size();
   }
 
   private void offerStart(int node, Client client, Actions actions) {
