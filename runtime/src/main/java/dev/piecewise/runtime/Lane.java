@@ -36,6 +36,7 @@ final class Lane {
   private final Queue<Input> arrived = new ArrayDeque<>();
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
+  private final Pace pace = new Pace();
   private final Timers timers = new Timers();
   private final Suspicions suspicions;
   private final List<Envelope> sent = new ArrayList<>();
@@ -133,7 +134,9 @@ final class Lane {
         return;
       }
       // Taking no more than a turn can handle leaves any backlog where it is measured.
+      long startNanos = System.nanoTime();
       inbox.drainTo(arrived, TURN_ARRIVALS - arrived.size());
+      int arrivals = arrived.size();
       readyDueTimers();
       if (!runHandlers()) {
         return;
@@ -142,6 +145,11 @@ final class Lane {
       handover.flush();
       outbox.flush();
       setAlarm();
+      long restNanos = pace.restAfter(startNanos, arrivals);
+      if (restNanos > 0 && arrivals < TURN_ARRIVALS && ready.isEmpty()) {
+        var _ = executor.schedule(turn, restNanos, TimeUnit.NANOSECONDS);
+        return;
+      }
       turnComing.set(false);
       if (!ready.isEmpty() || !arrived.isEmpty() || !inbox.isEmpty()) {
         askForTurn();
