@@ -25,6 +25,14 @@ interface Errand {
   /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
   Optional<Answer> learn(Shard.Reply reply);
 
+  /** Advice: a copy of this request may be under way elsewhere. */
+  default void expectTwin() {}
+
+  /** Whether the last question only looked for a twin, so that its answer is no progress. */
+  default boolean isWary() {
+    return false;
+  }
+
   /** Whether a finished round changed something, so that {@code TryAgain} would be a lie. */
   default boolean hasWritten() {
     return false;

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import java.util.stream.Stream;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -17,6 +18,9 @@ import java.util.Map;
  * round only when its last one has ended or cannot write, so it takes effect at most once.
  */
 final class Jobs {
+  /** With so many slow jobs here, clients are likely to be resending everywhere. */
+  private static final int TELLING_SLOW_JOBS = 8;
+
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts;
@@ -25,6 +29,7 @@ final class Jobs {
   private final Map<Long, Job> running = new LinkedHashMap<>();
 
   private final List<Job> parked = new ArrayList<>();
+  private boolean twinsAreLikely;
 
   Jobs(Routes routes, Attempts attempts, Settings settings) {
     this.attempts = attempts;
@@ -42,7 +47,11 @@ final class Jobs {
       context.send(request.client(), new Store.Reply(request.tag(), new Answer.TryAgain()));
       return;
     }
-    start(new Job(request, Errand.of(request.command(), settings), attempts.age(context)), context);
+    Errand errand = Errand.of(request.command(), settings);
+    if (twinsAreLikely) {
+      errand.expectTwin();
+    }
+    start(new Job(request, errand, attempts.age(context)), context);
   }
 
   private void start(Job job, Context context) {
@@ -93,7 +102,7 @@ final class Jobs {
         case BUSY -> giveUp(job, false, context);
       }
     } else {
-      job.ticks = 0;
+      job.ticks = job.errand.isWary() ? job.ticks : 0;
       job.errand
           .learn(reply)
           .ifPresentOrElse(answer -> answer(job, answer, context), () -> start(job, context));
@@ -102,6 +111,7 @@ final class Jobs {
 
   private void retry(Job job, Context context) {
     context.mark("retried");
+    job.errand.expectTwin();
     if (job.conflicts < settings.eagerRetries()) {
       job.conflicts++;
       start(job, context);
@@ -113,6 +123,11 @@ final class Jobs {
   void tick(Context context) {
     parked.forEach(job -> job.ticks++);
     List.copyOf(running.values()).forEach(job -> tick(job, context));
+    twinsAreLikely =
+        Stream.concat(running.values().stream(), parked.stream())
+                .filter(job -> job.ticks >= settings.resendTicks())
+                .count()
+            >= TELLING_SLOW_JOBS;
     startParked(context);
   }
 

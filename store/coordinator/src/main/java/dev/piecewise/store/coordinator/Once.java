@@ -26,6 +26,12 @@ final class Once implements Errand {
   /** Whether the last question only looked the id up, because the deadline had passed. */
   private boolean late;
 
+  /**
+   * Whether to look the id up before claiming it. That waits for a twin while holding nothing, and
+   * costs a small part of what an attempt does.
+   */
+  private boolean wary;
+
   Once(RunOnce transaction) {
     this.transaction = transaction;
     this.proposed =
@@ -39,7 +45,7 @@ final class Once implements Errand {
     late =
         transaction.untilMillis() != RunOnce.NO_DEADLINE
             && context.clockMillis() > transaction.untilMillis();
-    if (late) {
+    if (late || wary) {
       return new Question.LookUp(claim);
     }
     boolean declining = proposed.declinedAt() != Outcome.COMMITTED;
@@ -47,8 +53,21 @@ final class Once implements Errand {
   }
 
   @Override
+  public boolean isWary() {
+    return wary;
+  }
+
+  @Override
+  public void expectTwin() {
+    wary = true;
+  }
+
+  @Override
   public Optional<Answer> learn(Shard.Reply reply) {
+    boolean lookedFirst = wary && !late;
+    wary = false;
     return switch (((Shard.Voted) reply).vote()) {
+      case Vote.Yes _ when lookedFirst -> Optional.empty();
       case Vote.Yes _ -> Optional.of(late ? new Answer.Expired() : answer(proposed));
       case Vote.Declined declined -> {
         proposed = new Outcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());

@@ -23,6 +23,9 @@ import java.util.TreeSet;
  * leader that loses it just leaves its successor to find it out again.
  */
 final class Decisions {
+  /** Reminds that a node with a coordinator seems to be down. */
+  record Suspected(int node) {}
+
   private final Desk desk;
   private final Settings.Patience patience;
   private final SortedMap<Attempt, Holder> holders = new TreeMap<>();
@@ -31,6 +34,9 @@ final class Decisions {
   private final NavigableSet<Integer> freeSeats = new TreeSet<>();
 
   private int seats;
+
+  /** The nodes whose coordinators still owed a decision at the last patrol. */
+  private Set<Integer> watched = Set.of();
 
   private static final class Holder {
     final Ticket ticket;
@@ -133,11 +139,31 @@ final class Decisions {
   }
 
   void patrol(Context context) {
+    var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
       if (--holder.patrolsLeft == 0) {
         askFellows(holder, context);
+      } else if (holder.gap == 0) {
+        awaited.add(holder.ticket.client.node());
       }
     }
+    watch(awaited, context);
+  }
+
+  /** The timer is slow, or a mere backlog would set every shard asking. This is the quick way. */
+  void suspect(int coordinator, Context context) {
+    for (Holder holder : holders.values()) {
+      if (holder.gap == 0 && holder.ticket.client.node() == coordinator) {
+        context.mark("suspected a coordinator");
+        askFellows(holder, context);
+      }
+    }
+  }
+
+  void watch(Set<Integer> nodes, Context context) {
+    watched.stream().filter(node -> !nodes.contains(node)).forEach(node -> context.cancel(new Suspected(node)));
+    nodes.forEach(node -> context.onSuspicion(node, new Suspected(node)));
+    watched = nodes;
   }
 
   /** After a split, the shard on its other side commits the rest of the part. */

@@ -33,6 +33,15 @@ final class Locks {
     return locks.containsKey(row);
   }
 
+  /** Whether a ticket that would hold keys wants an id which another holds. */
+  boolean isClaimed(Ticket ticket) {
+    if (!ticket.spansShards() || ticket.part.claim().isEmpty()) {
+      return false;
+    }
+    Lock id = locks.get(RowKeys.id(ticket.part.claim().get().id()));
+    return id != null && !id.holders.isEmpty();
+  }
+
   boolean mayGo(Ticket ticket, long generation) {
     return mayGo(ticket, generation, null);
   }

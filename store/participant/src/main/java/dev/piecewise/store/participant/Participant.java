@@ -118,7 +118,10 @@ public final class Participant implements Machine<Object> {
 
   @Override
   public void remind(Object reminder, Context context) {
-    reign.remind((Reminder) reminder, context);
+    if (reminder instanceof Decisions.Suspected(int node)) {
+      reign.suspect(node, context);
+    } else {
+    reign.remind((Reminder) reminder, context);}
   }
 
   private void hearTable(Table.Reply reply, Context context) {
@@ -187,9 +190,9 @@ public final class Participant implements Machine<Object> {
   /** Whatever was under way is dropped, so its clients are told to ask again. */
   private void changeLeader(int node, Context context) {
     if (reign != null) {
+      reign.end(context);
       reign = null;
       early.clear();
-      List.of(Reminder.values()).forEach(context::cancel);
     }
     leader = node;
     clients.forEach(client -> advise(client, context));

@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import java.util.Set;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
@@ -26,6 +27,7 @@ final class Reign {
   private final Splitting splitting;
   private final Inheriting inheriting;
   private final Moving moving;
+  private final Frontier frontier = new Frontier();
   private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
@@ -187,6 +189,16 @@ final class Reign {
     moveOn(context);
   }
 
+  void suspect(int coordinator, Context context) {
+    decisions.suspect(coordinator, context);
+    moveOn(context);
+  }
+
+  void end(Context context) {
+    List.of(Reminder.values()).forEach(context::cancel);
+    decisions.watch(Set.of(), context);
+  }
+
   private void admit(Ticket ticket, Context context) {
     boolean room = desk.admission.hasRoomForNewWork() && (ticket.isRead() || !splitting.isBehind());
     if (accepts(ticket.client, RowKeys.slotIn(ticket.rows().getFirst()), room, context)) {
@@ -223,6 +235,9 @@ final class Reign {
   }
 
   private void start(Task task, Context context) {
+    if (task.votesOn().filter(frontier::meet).isPresent()) {
+      desk.workspace.knowAbsent(task.rows().getLast());
+    }
     if (desk.workspace.enter(task)) {
       runOrFetch(task, context);
     }
@@ -265,7 +280,7 @@ final class Reign {
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     for (Disk.Row row : rows) {
       switch (row.value()) {
-        case Stored.Watermarks watermarks -> forgetting.recover(watermarks);
+        case Stored.Watermarks watermarks -> {forgetting.recover(watermarks); frontier.recover(watermarks);}
         case Stored.Generation generation -> desk.keyspace.recover(generation);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);

@@ -43,7 +43,8 @@ public record Settings(
   /**
    * How long things may stall, counted in patrols.
    *
-   * @param beforeResolving until the fellow shards are asked about an undecided attempt
+   * @param beforeResolving until the fellow shards are asked about an undecided attempt, unless its
+   *     coordinator is suspected sooner
    * @param betweenResolves the longest gap between two askings, which doubles up to this
    * @param beforeRefusing until a request that waits for its keys is refused
    */
@@ -79,7 +80,7 @@ public record Settings(
   public static Settings production(Duration retention) {
     return new Settings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, 1_024),
-        new Patience(Duration.ofMillis(25), 2, 16, 20),
+        new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(30),
         Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(100))));

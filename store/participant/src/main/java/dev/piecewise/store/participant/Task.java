@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
@@ -9,11 +10,21 @@ import java.util.List;
 sealed interface Task permits Ticket, Task.Challenge, Task.Recovery, Task.Expiry {
   List<Bytes> rows();
 
+  /** The attempt that it may vote on. The row of that vote is its last. */
+  default Optional<Attempt> votesOn() {
+    return Optional.empty();
+  }
+
   /** A coordinator or a fellow shard wants a vote, even if it has to be a refusal. */
   record Challenge(Attempt attempt, int slot, boolean insists, Ref<?> asker) implements Task {
     @Override
     public List<Bytes> rows() {
       return List.of(RowKeys.vote(attempt));
+    }
+
+    @Override
+    public Optional<Attempt> votesOn() {
+      return Optional.of(attempt);
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
@@ -94,6 +95,11 @@ final class Ticket implements Task {
   /** Only such a ticket holds its keys. Any other is done the moment that it gets them. */
   boolean spansShards() {
     return slots.size() > 1;
+  }
+
+  @Override
+  public Optional<Attempt> votesOn() {
+    return isRead() ? Optional.empty() : Optional.of(attempt);
   }
 
   @Override

@@ -66,6 +66,10 @@ final class Voting {
       admission.finish(ticket);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
+    } else if (locks.isClaimed(ticket)) {
+      // A client's resend. It would hold keys elsewhere while it waited, in the way of its twin.
+      context.mark("refused a second claim");
+      refuse(ticket, Vote.Refused.CONFLICT, context);
     } else if (locks.enqueue(ticket)) {
       context.mark("waited for keys");
       waiting.put(ticket.attempt, ticket);

@@ -87,6 +87,13 @@ final class Workspace {
     return ready;
   }
 
+  /** Spares the table a read, for a row that a task is about to {@link #enter} with. */
+  void knowAbsent(Bytes key) {
+    var row = new Row();
+    row.loaded = true;
+    rows.putIfAbsent(key, row);
+  }
+
   void leave(Task task) {
     for (Bytes key : task.rows()) {
       Row row = rows.get(key);
