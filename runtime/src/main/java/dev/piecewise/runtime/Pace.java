@@ -20,7 +20,8 @@ final class Pace {
     long now = System.nanoTime();
     if (now - windowStartNanos >= WINDOW_NANOS) {
       long perSecond = arrivals * 1_000_000_000 / (now - windowStartNanos);
-      long period = LONGEST_NANOS * (perSecond - QUIET_PER_SECOND) / (BUSY_PER_SECOND - QUIET_PER_SECOND);
+      long period =
+          LONGEST_NANOS * (perSecond - QUIET_PER_SECOND) / (BUSY_PER_SECOND - QUIET_PER_SECOND);
       periodNanos = Math.clamp(period, 0, LONGEST_NANOS);
       windowStartNanos = now;
       arrivals = 0;

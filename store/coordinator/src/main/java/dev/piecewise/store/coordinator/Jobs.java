@@ -1,5 +1,4 @@
 package dev.piecewise.store.coordinator;
-import java.util.stream.Stream;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The open requests, and when each is started, resent, retried or given up. A job begins a new

@@ -161,7 +161,9 @@ final class Decisions {
   }
 
   void watch(Set<Integer> nodes, Context context) {
-    watched.stream().filter(node -> !nodes.contains(node)).forEach(node -> context.cancel(new Suspected(node)));
+    watched.stream()
+        .filter(node -> !nodes.contains(node))
+        .forEach(node -> context.cancel(new Suspected(node)));
     nodes.forEach(node -> context.onSuspicion(node, new Suspected(node)));
     watched = nodes;
   }

@@ -121,7 +121,8 @@ public final class Participant implements Machine<Object> {
     if (reminder instanceof Decisions.Suspected(int node)) {
       reign.suspect(node, context);
     } else {
-    reign.remind((Reminder) reminder, context);}
+      reign.remind((Reminder) reminder, context);
+    }
   }
 
   private void hearTable(Table.Reply reply, Context context) {

@@ -1,5 +1,4 @@
 package dev.piecewise.store.participant;
-import java.util.Set;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A leader, from the table's word that it leads until the table's word that it does not. */
 final class Reign {
@@ -280,7 +280,10 @@ final class Reign {
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     for (Disk.Row row : rows) {
       switch (row.value()) {
-        case Stored.Watermarks watermarks -> {forgetting.recover(watermarks); frontier.recover(watermarks);}
+        case Stored.Watermarks watermarks -> {
+          forgetting.recover(watermarks);
+          frontier.recover(watermarks);
+        }
         case Stored.Generation generation -> desk.keyspace.recover(generation);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);

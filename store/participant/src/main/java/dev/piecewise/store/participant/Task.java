@@ -1,10 +1,10 @@
 package dev.piecewise.store.participant;
-import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import java.util.List;
+import java.util.Optional;
 
 /** Work that needs some rows in the {@link Workspace} before it can run. */
 sealed interface Task permits Ticket, Task.Challenge, Task.Recovery, Task.Expiry {

@@ -1,5 +1,4 @@
 package dev.piecewise.store.participant;
-import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
@@ -10,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
