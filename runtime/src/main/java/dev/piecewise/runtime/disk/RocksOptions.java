@@ -1,10 +1,6 @@
 package dev.piecewise.runtime.disk;
 
-import java.util.List;
 import java.util.Properties;
-import java.util.function.Consumer;
-import org.rocksdb.AbstractEventListener;
-import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -19,8 +15,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /** How RocksDB is tuned: for point reads of small rows, with ten bits of memory for each. */
@@ -41,17 +35,7 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
 
-  private final AbstractEventListener errors;
-
-  RocksOptions(RocksStore.Settings settings, Consumer<Throwable> onFailure) {
-    // Otherwise a failed compaction would show only at a later write, or be tried again.
-    errors =
-        new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_BACKGROUND_ERROR) {
-          @Override
-          public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-            onFailure.accept(RocksStore.failure(new RocksDBException(status)));
-          }
-        };
+  RocksOptions(RocksStore.Settings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.5);
     // Most reads are of ids that are not there, and ask a filter in every sorted run. So filters
     // stay whole and in memory. Indexes are charged to the cache, in pieces.
@@ -63,7 +47,6 @@ final class RocksOptions implements AutoCloseable {
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     database =
         withFileChecksums()
-            .setListeners(List.of(errors))
             .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
@@ -101,7 +84,6 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     database.close();
-    errors.close();
     writing.close();
     flushing.close();
     bloom.close();

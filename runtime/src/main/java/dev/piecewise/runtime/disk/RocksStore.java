@@ -66,7 +66,7 @@ public final class RocksStore implements DiskStore {
     this.folder = folder;
     RocksFiles.verifyBeforeOpening(folder);
     loadLibrary(folder.toAbsolutePath());
-    options = new RocksOptions(settings, onFailure);
+    options = new RocksOptions(settings);
     try {
       database = RocksDB.open(options.database, folder.toString());
     } catch (RocksDBException e) {
@@ -116,10 +116,11 @@ public final class RocksStore implements DiskStore {
     RocksFiles.verify(database, folder, reader);
   }
 
-  private void flushOnRequest(Duration pause) throws InterruptedException, RocksDBException {
+  private void flushOnRequest(Duration pause)
+      throws InterruptedException, RocksDBException, IOException {
     long pauseNanos;
     do {
-      List<Runnable> batch = new ArrayList<>(List.of(waiters.take()));
+      List<Runnable> batch = new ArrayList<>(List.of(nextWaiter()));
       waiters.drainTo(batch);
       long startNanos = System.nanoTime();
       database.flush(options.flushing);
@@ -127,6 +128,22 @@ public final class RocksStore implements DiskStore {
       pauseNanos = Math.clamp(restNanos, pause.toNanos(), LONGEST_PAUSES * pause.toNanos());
       batch.forEach(Runnable::run);
     } while (!closing.await(pauseNanos, TimeUnit.NANOSECONDS));
+  }
+
+  /**
+   * Meanwhile it looks out for a failed compaction, which would otherwise show only at a later
+   * write. RocksDB's listener will not do: its Java side throws on most reasons for an error.
+   */
+  private Runnable nextWaiter() throws InterruptedException, RocksDBException, IOException {
+    while (database.getLongProperty("rocksdb.background-errors") == 0) {
+      Runnable waiter = waiters.poll(1, TimeUnit.SECONDS);
+      if (waiter != null) {
+        return waiter;
+      }
+    }
+    // This fails with the error itself, unless RocksDB thinks that it can carry on.
+    database.flush(options.flushing);
+    throw new IOException("a compaction in " + folder + " failed");
   }
 
   /** Flushes too, so that the next start has less to replay. */
