@@ -6,9 +6,12 @@ import dev.piecewise.audit.operator.Breach;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Status;
 import dev.piecewise.audit.operator.Verbs;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A split or a move. It is asked for again and again until it is done, on a thread of its own,
@@ -21,12 +24,15 @@ final class Change {
   private final Operator operator;
   private final List<String> verb;
   private final List<Integer> parties;
+  private final Predicate<Status> effect;
   private final Thread asker = Thread.ofPlatform().daemon().name("change").unstarted(this::ask);
   private volatile String obstacle = "it has not returned";
   private volatile int repeats;
   private volatile boolean done;
 
-  private Change(Operator operator, List<String> verb, List<Integer> parties) {
+  private Change(
+      Operator operator, List<String> verb, List<Integer> parties, Predicate<Status> effect) {
+    this.effect = effect;
     this.operator = operator;
     this.verb = verb;
     this.parties = parties;
@@ -45,7 +51,8 @@ final class Change {
     return new Change(
         operator,
         List.of("split", Integer.toString(shard.id()), "--at", Integer.toString(at)),
-        parties(status, shard, List.of()));
+        parties(status, shard, List.of()),
+        now -> now.ownerOf(at).id() != now.ownerOf(at - 1).id());
   }
 
   /** To any of these nodes, but not all to where it is. */
@@ -61,7 +68,8 @@ final class Change {
     return new Change(
         operator,
         List.of("move", Integer.toString(shard.id()), "--to", to),
-        parties(status, shard, strangers.subList(0, newcomers)));
+        parties(status, shard, strangers.subList(0, newcomers)),
+        now -> Set.copyOf(now.ownerOf(slot).replicas()).equals(Set.copyOf(targets)));
   }
 
   /** Leaders are listed once more, as they have most to do. */
@@ -84,6 +92,11 @@ final class Change {
   Change begin() {
     asker.start();
     return this;
+  }
+
+  /** Whether the status has it. The verb returns only some time later. */
+  boolean shows() throws IOException {
+    return effect.test(operator.status());
   }
 
   boolean endsWithin(Duration time) throws InterruptedException {

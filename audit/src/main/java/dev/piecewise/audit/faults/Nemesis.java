@@ -152,7 +152,7 @@ public final class Nemesis implements AutoCloseable {
     return note(fault, harm.orElseThrow().inflict(fault, status, own), from);
   }
 
-  private Event reshard(Fault fault, Dice own) throws InterruptedException {
+  private Event reshard(Fault fault, Dice own) throws IOException, InterruptedException {
     churn.holdOff();
     try {
       Status status = operator.awaitWhole();

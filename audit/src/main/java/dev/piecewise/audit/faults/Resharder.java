@@ -1,15 +1,20 @@
 package dev.piecewise.audit.faults;
 
+import static dev.piecewise.audit.history.Violation.Kind.WRONG_REPLY;
+
 import dev.piecewise.audit.history.Stopwatch;
+import dev.piecewise.audit.operator.Breach;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
 /** Splits and moves the hottest shard, as a fault in its own right. */
 final class Resharder {
-  private static final Duration LONGEST_WAIT_FOR_A_KILL = Duration.ofSeconds(1);
+  private static final Duration LONGEST_WAIT_FOR_A_KILL = Duration.ofMillis(500);
+  private static final Duration POLL = Duration.ofMillis(20);
 
   private final Operator operator;
   private final Stopwatch clock;
@@ -28,32 +33,45 @@ final class Resharder {
     this.holders = holders;
   }
 
-  String undisturbed(Fault fault, Status status, Dice dice) throws InterruptedException {
+  String undisturbed(Fault fault, Status status, Dice dice)
+      throws IOException, InterruptedException {
     long startNanos = clock.nanos();
     Change change = plan(fault, status, dice).begin();
-    change.finish();
+    while (!change.shows() && clock.nanos() - startNanos < LONGEST_WAIT_FOR_A_KILL.toNanos()) {
+      Thread.sleep(POLL);
+    }
     took(fault, Duration.ofNanos(clock.nanos() - startNanos));
+    finish(change);
     return change.toString();
   }
 
+  /** It counts only if the status still lacks the change once the victim is dead. */
   String killedHalfWay(Fault fault, Status status, Processes processes, Dice dice)
-      throws InterruptedException {
-    long startNanos = clock.nanos();
+      throws IOException, InterruptedException {
     Change change = plan(fault, status, dice).begin();
     Duration wait =
         (fault.moves() ? quickestMove : quickestSplit)
-            .multipliedBy(dice.between(10, 90))
+            .multipliedBy(dice.between(20, 90))
             .dividedBy(100);
-    if (change.endsWithin(wait)) {
-      took(fault, Duration.ofNanos(clock.nanos() - startNanos));
-      throw new Miss(change + " was done before the kill");
-    }
     int victim = dice.any(change.parties());
+    Thread.sleep(wait);
     processes.kill(List.of(victim));
+    boolean tooLate = change.shows();
     dice.hold(0, 2_000);
     processes.start(victim);
-    change.finish();
+    finish(change);
+    if (tooLate) {
+      took(fault, wait);
+      throw new Miss(change + " was done before the kill");
+    }
     return "%s, with node %d killed after %d ms".formatted(change, victim, wait.toMillis());
+  }
+
+  private static void finish(Change change) throws IOException, InterruptedException {
+    change.finish();
+    if (!change.shows()) {
+      throw new Breach(WRONG_REPLY, change + " succeeded, but the status does not show it");
+    }
   }
 
   private Change plan(Fault fault, Status status, Dice dice) {

@@ -20,16 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
  * run that fails leaves its history, its report and the nodes' folders behind.
  */
 class PromisesTest {
-  private static final String KINDS =
-      "kill,kill-two,kill-all,pause,pause-all,stutter,cut-off,cut-incoming,cut-outgoing,cut-one-link,cut-messages-one-way,slow-links,slow-disk,erased-folder,older-folder";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
   @Test
   void clientsSeeEveryPromiseKeptWhileNodesFail() throws Exception {
-    Verb audit =
-        Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json", "--faults", KINDS);
+    Verb audit = Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json");
     assertThat(audit.out()).as(audit.err()).isNotEmpty();
     Report report = Json.read(audit.out(), Report.class);
     report.lines().forEach(System.out::println);
@@ -42,7 +39,7 @@ class PromisesTest {
         .containsAll(
             Arrays.stream(Fault.values())
                 .map(Fault::toString)
-                .filter(kind -> java.util.List.of(KINDS.split(",")).contains(kind))
+                .filter(kind -> !report.unavailable().containsKey(kind))
                 .toList());
     assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
   }
