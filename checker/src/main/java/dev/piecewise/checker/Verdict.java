@@ -6,11 +6,13 @@ public enum Verdict {
   EXHAUSTED,
   /** Nothing was wrong in the runs that were tried. */
   SAMPLED,
+  /** One of those two, in an earlier run of the same code that looked at least as hard. */
+  REMEMBERED,
   VIOLATED,
   /** The search could not finish, or could not decide. */
   INCONCLUSIVE;
 
   public boolean passed() {
-    return this == EXHAUSTED || this == SAMPLED;
+    return this == EXHAUSTED || this == SAMPLED || this == REMEMBERED;
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.reach;
 
+import java.util.Locale;
 import dev.piecewise.checker.Onlooker;
 import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.step.Emission;
@@ -16,16 +17,36 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Reached implements Onlooker {
   /** The ways in which a piece can meet a kind of thing. */
   public enum Verb {
-    TAKES,
-    SENDS,
-    IS_REMINDED_OF,
-    MARKS
+    TAKES("message handlers"),
+    WAKES_FOR("reminder handlers"),
+    SENDS("messages sent"),
+    MARKS("marks");
+
+    final String things;
+
+    Verb(String things) {
+      this.things = things;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
   }
 
   /**
    * @param kind the name of a class, that of an enum and its constant, or a mark
    */
-  public record Item(String piece, Verb verb, String kind) {}
+  public record Item(String piece, Verb verb, String kind) {
+    public String toLine() {
+      return String.join("\t", piece, verb.name(), kind).replaceAll("\\R", " ");
+    }
+
+    public static Item ofLine(String line) {
+      String[] parts = line.split("\t", 3);
+      return new Item(parts[0], Verb.valueOf(parts[1]), parts[2]);
+    }
+  }
 
   private record Notes(
       Set<Object> taken, Set<Object> sent, Set<Object> reminders, Set<Object> marks) {
@@ -85,7 +106,7 @@ public final class Reached implements Onlooker {
                     notes.taken,
                     Verb.SENDS,
                     notes.sent,
-                    Verb.IS_REMINDED_OF,
+                    Verb.WAKES_FOR,
                     notes.reminders,
                     Verb.MARKS,
                     notes.marks)

@@ -1,5 +1,8 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.memory.Effort;
+import java.util.HashMap;
+import java.util.Optional;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -50,8 +53,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "For the random strategies. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
-  @Option(names = "--all", description = "Ignore remembered verdicts. None are remembered yet.")
-  boolean all;
+  @Option(names = "--all", description = "Ignore remembered verdicts.")
+  private boolean all;
 
   @Option(names = "--whole", description = "The control: real components together, without models.")
   private boolean whole;
@@ -75,6 +78,9 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--traces", description = "Where traces go. Default: ${DEFAULT-VALUE}.")
   private Path traces = Options.standard().traces();
+
+  @Option(names = "--verdicts", description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
+  private Path verdicts = Path.of(".piecewise", "verdicts");
 
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
@@ -147,7 +153,8 @@ public final class CheckCommand implements Callable<Integer> {
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
     long start = System.nanoTime();
-    List<Result> results = runAll(selected);
+    var memory = new Memory(verdicts, selected, this::say);
+    List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options());
     if (!noDiagnosis) {
       Duration left =
@@ -172,10 +179,14 @@ public final class CheckCommand implements Callable<Integer> {
       describe(result, entry);
       diagnoses.describe(result, entry);
     }
+    if (code != Exit.FAILED) {
+      memory.reportCoverage(selected, document.putArray("coverage"));
+    }
     if (code == Exit.HELD) {
       arguments.forEach(document.putArray("plans")::add);
       arguments.forEach(argument -> say("\n" + argument));
     }
+    long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
     say(
         "\n"
             + verdict
@@ -183,8 +194,31 @@ public final class CheckCommand implements Callable<Integer> {
             + results.stream().filter(result -> result.verdict().passed()).count()
             + " of "
             + results.size()
-            + " checks held");
+            + " checks held"
+            + (remembered == 0 ? "" : "; " + remembered + " were remembered (--all runs them again)"));
     return code;
+  }
+
+  private List<Result> recallOrRun(List<Catalogue.Entry> selected, Memory memory) {
+    var results = new HashMap<String, Result>();
+    var unknown = new ArrayList<Catalogue.Entry>();
+    for (Catalogue.Entry entry : selected) {
+      Optional<Result> known = all ? Optional.empty() : memory.recall(entry, effortOf(selected));
+      known.ifPresent(result -> say(result.report()));
+      known.ifPresentOrElse(
+          result -> results.put(entry.check().name(), result),
+          () -> unknown.add(Memory.observed(entry)));
+    }
+    List<Result> fresh = runAll(unknown);
+    boolean calledOff =
+        time != null && !keepGoing && fresh.stream().anyMatch(it -> it.violation().isPresent());
+    memory.learn(unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
+    fresh.forEach(result -> results.put(result.check().name(), result));
+    return selected.stream().map(entry -> results.get(entry.check().name())).toList();
+  }
+
+  private Effort effortOf(List<Catalogue.Entry> sharing) {
+    return time == null ? Effort.asDeclared(seed) : Effort.timed(seed, time, threads, sharing.size());
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {

@@ -1,0 +1,71 @@
+package dev.piecewise.checker.memory;
+
+import java.util.regex.Pattern;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.Utf8Entry;
+import java.util.regex.Matcher;
+
+/**
+ * What a class file depends on, from its constant pool. That names every class that its code, its
+ * lambdas, its signatures and its permitted subclasses can lead to, whether or not a run goes there.
+ *
+ * @param names of other classes, with slashes
+ * @param lookup some call by which it may reach code that it does not name, or null
+ * @param outsideInput some call by which it may read what no hash of code covers, or null
+ */
+record ClassFacts(String hash, SortedSet<String> names, String lookup, String outsideInput) {
+  static final ClassFacts ABSENT = new ClassFacts("absent", new TreeSet<>(), null, null);
+
+  private static final Pattern IN_A_DESCRIPTOR = Pattern.compile("(?=L([\\w$/]+)[;<])");
+
+  private static final Pattern LOOKUP =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/Class\\.(forName|getResource\\w*)",
+              "java/lang/(ClassLoader|Module)\\..*",
+              "java/lang/invoke/MethodHandles\\$Lookup\\.findClass",
+              "java/io/ObjectInputStream\\..*",
+              "java/util/(ServiceLoader|ResourceBundle)\\..*"));
+
+  private static final Pattern OUTSIDE_INPUT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/System\\.(getPropert(y|ies)|getenv|in|load\\w*|currentTimeMillis|nanoTime)",
+              "java/lang/(Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)",
+              "java/lang/(Runtime|ProcessBuilder|ProcessHandle)\\..*",
+              "java/time/\\w+\\.(now|system\\w*)",
+              "java/io/(File|FileInputStream|FileReader|RandomAccessFile)\\..*",
+              "java/nio/(file/Files|channels/\\w+)\\..*",
+              "java/net/(URL|Socket|http/HttpClient)\\..*"));
+
+  static ClassFacts of(byte[] bytes) {
+    var names = new TreeSet<String>();
+    String lookup = null;
+    String outsideInput = null;
+    for (PoolEntry entry : ClassFile.of().parse(bytes).constantPool()) {
+      switch (entry) {
+        case ClassEntry type when !type.asInternalName().startsWith("[") ->
+            names.add(type.asInternalName());
+        case Utf8Entry text when text.stringValue().indexOf(';') >= 0 -> {
+          for (Matcher found = IN_A_DESCRIPTOR.matcher(text.stringValue()); found.find(); ) {
+            names.add(found.group(1));
+          }
+        }
+        case MemberRefEntry member when member.owner().asInternalName().startsWith("java/") -> {
+          String call = member.owner().asInternalName() + "." + member.name();
+          lookup = LOOKUP.matcher(call).matches() ? call : lookup;
+          outsideInput = OUTSIDE_INPUT.matcher(call).matches() ? call : outsideInput;
+        }
+        default -> {}
+      }
+    }
+    return new ClassFacts(Hashes.of(bytes), names, lookup, outsideInput);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.piecewise.checker.memory;
+
+import dev.piecewise.checker.search.Agenda;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.SortedSet;
+import java.util.stream.Stream;
+import dev.piecewise.checker.Suite;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.io.UncheckedIOException;import java.net.URL;
+
+/**
+ * Hashes all that a suite's checks can depend on: every class that the suite or the checker names,
+ * directly or through others, as the class loader would find it, and the JDK. Bounds, workloads and
+ * settings are made by that code, so they are covered with it.
+ */
+public final class Fingerprints {
+  /** What is known of a suite. */
+  public sealed interface Fingerprint {}
+
+  public record Hash(String value) implements Fingerprint {}
+
+  /** Its verdicts cannot be remembered. */
+  public record Unknowable(String why) implements Fingerprint {}
+
+  /** Where a log goes is no input to a check, though a logger reads properties to find out. */
+  private static final String LOGGING = "org/slf4j/";
+
+  private static final List<String> JDK_PROPERTIES =
+      List.of("java.vendor", "java.vm.name", "java.vm.version", "java.runtime.version", "os.arch");
+
+  private final ClassLoader loader;
+  private final List<Path> classPath;
+  private final Map<String, ClassFacts> facts = new ConcurrentHashMap<>();
+
+  /** The checker's own reflection is on classes that the suite names, and its clock is effort. */
+  private final SortedSet<String> checker;
+
+  private String wholeClassPath;
+
+  /** Reads each class once, so a later change shows only to a new instance. */
+  public Fingerprints(ClassLoader loader, List<Path> classPath) {
+    this.loader = loader;
+    this.classPath = classPath;
+    checker = reachableFrom(Agenda.class, Verdicts.class);
+  }
+
+  /** For the classes of this process. */
+  public static Fingerprints ofThisProcess() {
+    return new Fingerprints(
+        Fingerprints.class.getClassLoader(),
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .toList());
+  }
+
+  public Fingerprint of(Class<? extends Suite> suite) {
+    var parts = new TreeMap<String, String>();
+    JDK_PROPERTIES.forEach(name -> parts.put(name, System.getProperty(name)));
+    parts.put("assertions", String.valueOf(suite.desiredAssertionStatus()));
+    parts.put("suite", suite.getName());
+    if (factsOf(nameOf(suite)).equals(ClassFacts.ABSENT)) {
+      return new Unknowable("its class file cannot be read");
+    }
+    checker.forEach(name -> parts.put(name, factsOf(name).hash()));
+    for (String name : reachableFrom(suite)) {
+      ClassFacts found = factsOf(name);
+      parts.put(name, found.hash());
+      if (checker.contains(name)) {
+        continue;
+      } else if (found.outsideInput() != null) {
+        return new Unknowable((name + " uses " + found.outsideInput()).replace('/', '.'));
+      } else if (found.lookup() != null) {
+        parts.put("class path", wholeClassPath());
+      }
+    }
+    return new Hash(Hashes.of(parts));
+  }
+
+  private SortedSet<String> reachableFrom(Class<?>... roots) {
+    var all = new TreeSet<String>();
+    List<String> level = Stream.of(roots).map(Fingerprints::nameOf).toList();
+    while (!level.isEmpty()) {
+      all.addAll(level);
+      level =
+          level.parallelStream()
+              .flatMap(name -> factsOf(name).names().stream())
+              .filter(name -> !all.contains(name) && !name.startsWith("java/") && !name.startsWith(LOGGING))
+              .distinct()
+              .toList();
+    }
+    return all;
+  }
+
+  private static String nameOf(Class<?> type) {
+    return type.getName().replace('.', '/');
+  }
+
+  private ClassFacts factsOf(String name) {
+    return facts.computeIfAbsent(name, this::read);
+  }
+
+  private ClassFacts read(String name) {
+    URL place = loader.getResource(name + ".class");
+    if (place == null || place.getProtocol().equals("jrt")) {
+      return ClassFacts.ABSENT;
+    }
+    try (InputStream bytes = loader.getResourceAsStream(name + ".class")) {
+      return ClassFacts.of(bytes.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Code that looks things up by name may depend on anything that is there to be found. */
+  private String wholeClassPath() {
+    if (wholeClassPath == null) {
+      var entries = new ArrayList<String>();
+      try {
+        for (Path entry : classPath) {
+          entries.add(Hashes.ofContents(entry));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      wholeClassPath = Hashes.of(entries);
+    }
+    return wholeClassPath;
+  }
+}

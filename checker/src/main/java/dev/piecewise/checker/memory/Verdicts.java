@@ -1,0 +1,172 @@
+package dev.piecewise.checker.memory;
+
+import dev.piecewise.checker.Check;
+import java.util.stream.Collectors;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.Properties;
+import dev.piecewise.checker.reach.Reached;
+import dev.piecewise.checker.Result;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.piecewise.checker.Verdict;import java.time.temporal.ChronoUnit;
+
+import java.io.StringReader;
+import java.io.StringWriter;
+
+/**
+ * The passes that a folder remembers. Nothing else is kept: a check that failed, or could not
+ * decide, runs again. A file that is missing or damaged costs a run, and no more.
+ */
+public final class Verdicts {
+  /** Enough to go back and forth between a few branches. */
+  private static final int KEPT_FOR_EACH_CHECK = 16;
+
+  private static final String CHECKSUM = "#checksum ";
+
+  /** A pass from an earlier run, with what that run reached. */
+  public record Remembered(Result result, Set<Reached.Item> reached) {}
+
+  private final Path folder;
+
+  public Verdicts(Path folder) {
+    this.folder = folder;
+  }
+
+  /** A pass of the same code that looked at least as hard, or looked everywhere. */
+  public Optional<Remembered> recall(Check check, Fingerprints.Hash code, Effort asked) {
+    return Stream.of(fileOf(check, code, "exhausted"), fileOf(check, code, nameOf(asked)))
+        .flatMap(file -> read(file).stream())
+        .filter(it -> it.getProperty("key").equals(keyOf(check, code)))
+        .filter(
+            it ->
+                it.getProperty("verdict").equals("exhausted")
+                    || new Effort(number(it, "seed"), Double.parseDouble(it.getProperty("core seconds")))
+                        .covers(asked))
+        .findFirst()
+        .map(it -> remembered(check, it));
+  }
+
+  /**
+   * Keeps a pass. A violation wipes out the passes of the same code, since they have been shown not
+   * to have looked hard enough.
+   *
+   * @param given empty if the run was called off before its time
+   */
+  public void learn(
+      Result result, Fingerprints.Hash code, Optional<Effort> given, Set<Reached.Item> reached)
+      throws IOException {
+    Check check = result.check();
+    if (result.verdict() == Verdict.VIOLATED) {
+      for (Path file : filesOf(check)) {
+        if (file.getFileName().toString().startsWith(keyOf(check, code))) {
+          Files.deleteIfExists(file);
+        }
+      }
+    } else if (result.verdict() == Verdict.EXHAUSTED) {
+      write(fileOf(check, code, "exhausted"), describe(result, code, Effort.asDeclared(0), reached));
+    } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
+      write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
+    }
+    List<Path> files = filesOf(check);
+    for (Path old : files.subList(0, Math.max(0, files.size() - KEPT_FOR_EACH_CHECK))) {
+      Files.deleteIfExists(old);
+    }
+  }
+
+  private static Properties describe(
+      Result result, Fingerprints.Hash code, Effort effort, Set<Reached.Item> reached) {
+    var entry = new Properties();
+    Map.of(
+            "key", keyOf(result.check(), code),
+            "verdict", result.verdict().name().toLowerCase(Locale.ROOT),
+            "when", Instant.now().truncatedTo(ChronoUnit.SECONDS),
+            "seed", effort.seed(),
+            "core seconds", effort.coreSeconds(),
+            "states", result.states(),
+            "schedules", result.schedules(),
+            "steps", result.steps(),
+            "summary", result.summary(),
+            "reached", reached.stream().map(Reached.Item::toLine).collect(Collectors.joining("\n")))
+        .forEach((name, value) -> entry.setProperty(name, value.toString()));
+    return entry;
+  }
+
+  private static Remembered remembered(Check check, Properties entry) {
+    var result =
+        new Result(
+            check,
+            Verdict.REMEMBERED,
+            number(entry, "states"),
+            0,
+            number(entry, "schedules"),
+            number(entry, "steps"),
+            0,
+            List.of(),
+            "%s at %s: %s".formatted(entry.get("verdict"), entry.get("when"), entry.get("summary")),
+            Optional.empty(),
+            Optional.empty());
+    return new Remembered(
+        result,
+        entry.getProperty("reached").lines().map(Reached.Item::ofLine).collect(Collectors.toSet()));
+  }
+
+  private static long number(Properties entry, String name) {
+    return Long.parseLong(entry.getProperty(name));
+  }
+
+  private static String keyOf(Check check, Fingerprints.Hash code) {
+    return Hashes.of(List.of(check.name(), code.value()));
+  }
+
+  private static String nameOf(Effort effort) {
+    return (effort.isTimed() ? "timed-" : "declared-") + effort.seed();
+  }
+
+  private Path folderOf(Check check) {
+    return folder.resolve(check.name().replaceAll("[^\\w.-]", "_") + ".passes");
+  }
+
+  private Path fileOf(Check check, Fingerprints.Hash code, String kind) {
+    return folderOf(check).resolve(keyOf(check, code) + "." + kind);
+  }
+
+  /** Oldest first. Another process may be deleting them. */
+  private List<Path> filesOf(Check check) {
+    return Stream.of(Objects.requireNonNullElse(folderOf(check).toFile().listFiles(), new File[0]))
+        .map(file -> Map.entry(file.toPath(), file.lastModified()))
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static void write(Path file, Properties entry) throws IOException {
+    var text = new StringWriter();
+    entry.store(text, null);
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text + CHECKSUM + Hashes.of(text));
+  }
+
+  private static Optional<Properties> read(Path file) {
+    try {
+      String text = Files.readString(file);
+      String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM)));
+      if (!text.equals(body + CHECKSUM + Hashes.of(body))) {
+        return Optional.empty();
+      }
+      var entry = new Properties();
+      entry.load(new StringReader(body));
+      return Optional.of(entry);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

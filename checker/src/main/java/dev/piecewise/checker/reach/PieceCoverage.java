@@ -1,0 +1,98 @@
+package dev.piecewise.checker.reach;
+
+import java.util.ArrayList;
+import dev.piecewise.checker.Check;
+import java.util.stream.Collectors;
+import dev.piecewise.machine.Interface;
+import java.util.List;
+import dev.piecewise.checker.module.Part;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+/** How much of one real piece some checks have reached between them. */
+public record PieceCoverage(String piece, List<Count> counts) {
+  /**
+   * @param never the kinds that no check has reached, by their short names
+   */
+  public record Count(Reached.Verb verb, int reached, List<String> never) {
+    public int all() {
+      return reached + never.size();
+    }
+  }
+
+  /** For each real piece of these checks, by name. */
+  public static List<PieceCoverage> of(List<Check> checks, Set<Reached.Item> reached) {
+    List<Part> parts =
+        checks.stream()
+            .flatMap(check -> check.surrounding(check.subject()).composition().parts().stream())
+            .toList();
+    Set<Interface<?>> faces = parts.stream().flatMap(Part::faces).collect(Collectors.toSet());
+    return parts.stream()
+        .filter(part -> !part.model())
+        .collect(Collectors.groupingBy(Part::name, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(each -> of(each.getKey(), Reachable.of(each.getKey(), each.getValue(), faces), reached))
+        .toList();
+  }
+
+  private static PieceCoverage of(String piece, Set<Reached.Item> reachable, Set<Reached.Item> reached) {
+    var counts = new ArrayList<Count>();
+    for (Reached.Verb verb : Reached.Verb.values()) {
+      Set<String> done = kinds(reached, piece, verb);
+      Stream<String> all =
+          verb == Reached.Verb.WAKES_FOR
+              ? done.stream().flatMap(PieceCoverage::family)
+              : kinds(reachable, piece, verb).stream();
+      List<String> never =
+          all.filter(kind -> !done.contains(kind))
+              .distinct()
+              .map(kind -> verb == Reached.Verb.MARKS ? '"' + kind + '"' : shortName(kind))
+              .sorted()
+              .toList();
+      counts.add(new Count(verb, done.size(), never));
+    }
+    return new PieceCoverage(piece, counts);
+  }
+
+  private static Set<String> kinds(Set<Reached.Item> items, String piece, Reached.Verb verb) {
+    return items.stream()
+        .filter(item -> item.piece().equals(piece) && item.verb() == verb)
+        .map(Reached.Item::kind)
+        .collect(Collectors.toSet());
+  }
+
+  /** Reminders are declared nowhere, so those that came vouch for their enums and sealed types. */
+  private static Stream<String> family(String kind) {
+    try {
+      Class<?> type = Class.forName(kind, false, PieceCoverage.class.getClassLoader());
+      return Stream.concat(Stream.of(type), Stream.of(type.getInterfaces()))
+          .filter(each -> each.isEnum() || each.isSealed())
+          .filter(each -> !each.getName().startsWith("java."))
+          .flatMap(Reachable::kindsOf);
+    } catch (ClassNotFoundException _) {
+      // It is an enum's constant.
+      return kind.contains("$") ? family(kind.substring(0, kind.lastIndexOf('$'))) : Stream.empty();
+    }
+  }
+
+  private static String shortName(String kind) {
+    return kind.substring(kind.lastIndexOf('.') + 1).replace('$', '.');
+  }
+
+  /** A report for people. */
+  public String report() {
+    var totals = new StringJoiner(", ", piece + ": ", "");
+    var gaps = new StringBuilder();
+    for (Count count : counts) {
+      if (count.all() > 0) {
+        totals.add(count.reached + " of " + count.all() + " " + count.verb.things);
+      }
+      if (!count.never.isEmpty()) {
+        gaps.append("\n  never ").append(count.verb).append(": ").append(String.join(", ", count.never));
+      }
+    }
+    return totals + gaps.toString();
+  }
+}

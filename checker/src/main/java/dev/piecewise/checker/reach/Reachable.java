@@ -1,0 +1,117 @@
+package dev.piecewise.checker.reach;
+
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.piecewise.machine.Interface;
+import java.util.List;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.machine.Ref;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+
+/**
+ * What a real piece could reach, without anybody listing it: it takes the messages of its
+ * interfaces, and sends the messages and makes the marks that its code has in it. Its code is its
+ * machines' classes, and those that they name in their own packages and below.
+ */
+final class Reachable {
+  private final String piece;
+  private final Set<String> messages;
+  private final Set<String> seen = new HashSet<>();
+  private final Set<Reached.Item> items = new HashSet<>();
+
+  private Reachable(String piece, Set<String> messages) {
+    this.piece = piece;
+    this.messages = messages;
+  }
+
+  /**
+   * @param faces all the interfaces that it may send to
+   */
+  static Set<Reached.Item> of(String piece, List<Part> parts, Set<Interface<?>> faces) {
+    var reachable =
+        new Reachable(
+            piece, faces.stream().flatMap(face -> kindsOf(face.messages())).collect(Collectors.toSet()));
+    parts.stream()
+        .flatMap(Part::faces)
+        .distinct()
+        .flatMap(face -> kindsOf(face.messages()))
+        .forEach(kind -> reachable.add(Reached.Verb.TAKES, kind));
+    for (Part part : parts) {
+      for (Part.Binding binding : part.bindings()) {
+        Ref<?> example =
+            part.addresses()
+                .filter(address -> address.face().equals(binding.faces().getFirst()))
+                .findFirst()
+                .orElse(binding.faces().getFirst().at(part.addresses().mapToInt(Ref::node).min().orElse(0)));
+        Class<?> machine = binding.factory().apply(example).getClass();
+        reachable.scan(machine.getName().replace('.', '/'), machine);
+      }
+    }
+    return reachable.items;
+  }
+
+  /** The names of all the kinds of a sealed type or an enum. An open type has none to tell. */
+  static Stream<String> kindsOf(Class<?> type) {
+    if (type.isEnum()) {
+      return Stream.of(type.getEnumConstants()).map(Reached::nameOf);
+    } else if (type.isSealed()) {
+      return Stream.of(type.getPermittedSubclasses()).flatMap(Reachable::kindsOf);
+    }
+    return type.isRecord() ? Stream.of(type.getName()) : Stream.empty();
+  }
+
+  private void add(Reached.Verb verb, String kind) {
+    items.add(new Reached.Item(piece, verb, kind));
+  }
+
+  private void scan(String name, Class<?> machine) {
+    if (!name.startsWith(machine.getPackageName().replace('.', '/')) || !seen.add(name)) {
+      return;
+    }
+    try (InputStream bytes = machine.getClassLoader().getResourceAsStream(name + ".class")) {
+      if (bytes != null) {
+        ClassModel model = ClassFile.of().parse(bytes.readAllBytes());
+        model.methods().forEach(method -> method.code().ifPresent(code -> scan(code.elementList())));
+        for (var entry : model.constantPool()) {
+          if (entry instanceof ClassEntry named) {
+            scan(named.asInternalName(), machine);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void scan(List<CodeElement> code) {
+    Object constant = null;
+    for (CodeElement element : code) {
+      if (element instanceof NewObjectInstruction made) {
+        String kind = made.className().asInternalName().replace('/', '.');
+        if (messages.contains(kind)) {
+          add(Reached.Verb.SENDS, kind);
+        }
+      } else if (element instanceof InvokeInstruction call
+          && call.name().equalsString("mark")
+          && call.owner().asInternalName().startsWith("dev/piecewise/machine/")
+          && constant instanceof String mark) {
+        add(Reached.Verb.MARKS, mark);
+      }
+      if (element instanceof Instruction) {
+        constant = element instanceof ConstantInstruction load ? load.constantValue() : null;
+      }
+    }
+  }
+}

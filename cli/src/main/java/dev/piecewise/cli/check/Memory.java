@@ -1,0 +1,106 @@
+package dev.piecewise.cli.check;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.function.Consumer;
+import dev.piecewise.checker.memory.Effort;
+import dev.piecewise.checker.memory.Fingerprints;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.piecewise.checker.reach.PieceCoverage;
+import dev.piecewise.checker.reach.Reached;
+import dev.piecewise.checker.Result;
+import java.util.Set;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.memory.Verdicts;
+/** One command's use of remembered verdicts, and what its checks have reached, now or before. */
+final class Memory {
+  private final Verdicts verdicts;
+  private final Consumer<String> say;
+  private final Map<Class<? extends Suite>, Fingerprints.Fingerprint> before = new HashMap<>();
+  private final Set<Reached.Item> reached = new HashSet<>();
+
+  Memory(Path folder, List<Catalogue.Entry> selected, Consumer<String> say) {
+    verdicts = new Verdicts(folder);
+    this.say = say;
+    var fingerprints = Fingerprints.ofThisProcess();
+    selected.forEach(entry -> before.computeIfAbsent(entry.suite(), fingerprints::of));
+    before.forEach(
+        (suite, fingerprint) -> {
+          if (fingerprint instanceof Fingerprints.Unknowable(String why)) {
+            say.accept("The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
+          }
+        });
+  }
+
+  Optional<Result> recall(Catalogue.Entry entry, Effort asked) {
+    if (!(before.get(entry.suite()) instanceof Fingerprints.Hash code)) {
+      return Optional.empty();
+    }
+    Optional<Verdicts.Remembered> found = verdicts.recall(entry.check(), code, asked);
+    found.ifPresent(it -> reached.addAll(it.reached()));
+    return found.map(Verdicts.Remembered::result);
+  }
+
+  /** The same check, with an eye on what it reaches. */
+  static Catalogue.Entry observed(Catalogue.Entry entry) {
+    return new Catalogue.Entry(entry.check().observedBy(new Reached()), entry.suite());
+  }
+
+  /**
+   * Takes the results of {@link #observed} checks.
+   *
+   * @param given empty if the checks were called off
+   */
+  void learn(List<Catalogue.Entry> entries, List<Result> results, Optional<Effort> given) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    // Classes are loaded as they are needed, so a build during the run may have mixed two versions.
+    var fingerprints = Fingerprints.ofThisProcess();
+    var after = new HashMap<Class<? extends Suite>, Fingerprints.Fingerprint>();
+    IOException failure = null;
+    for (int index = 0; index < entries.size(); index++) {
+      Catalogue.Entry entry = entries.get(index);
+      Set<Reached.Item> items = ((Reached) entry.check().onlooker()).items();
+      reached.addAll(items);
+      if (after.computeIfAbsent(entry.suite(), fingerprints::of) instanceof Fingerprints.Hash code
+          && code.equals(before.get(entry.suite()))) {
+        try {
+          verdicts.learn(results.get(index), code, given, items);
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      say.accept("Some verdicts could not be remembered: " + failure);
+    }
+  }
+
+  void reportCoverage(List<Catalogue.Entry> selected, ArrayNode into) {
+    List<PieceCoverage> pieces =
+        PieceCoverage.of(selected.stream().map(Catalogue.Entry::check).toList(), reached);
+    if (!pieces.isEmpty()) {
+      say.accept("\nWhat these checks reached:");
+    }
+    for (PieceCoverage piece : pieces) {
+      say.accept(piece.report().indent(2).stripTrailing());
+      ObjectNode entry = into.addObject().put("piece", piece.piece());
+      for (PieceCoverage.Count count : piece.counts()) {
+        ObjectNode counted =
+            entry
+                .putObject(count.verb().name().toLowerCase(Locale.ROOT))
+                .put("reached", count.reached())
+                .put("of", count.all());
+        count.never().forEach(counted.putArray("never")::add);
+      }
+    }
+  }
+}
