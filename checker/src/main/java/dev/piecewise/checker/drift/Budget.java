@@ -24,24 +24,28 @@ final class Budget implements AutoCloseable {
   private final Duration whole;
   private final long endNanos;
 
+  /** When the whole diagnosis ends. */
+  private final long lastNanos;
+
   /** For the traces of searches along the way, which nobody is shown. */
   private final Path scratch;
 
   Budget(Options options, Duration time) {
-    this(
-        options,
-        new Crew(options),
-        time,
-        System.nanoTime() + time.toNanos(),
-        options.traces().resolve("scratch-" + UUID.randomUUID()));
+    this.options = options;
+    crew = new Crew(options);
+    whole = time;
+    endNanos = System.nanoTime() + time.toNanos();
+    lastNanos = endNanos;
+    scratch = options.traces().resolve("scratch-" + UUID.randomUUID());
   }
 
-  private Budget(Options options, Crew crew, Duration whole, long endNanos, Path scratch) {
-    this.options = options;
-    this.crew = crew;
-    this.whole = whole;
-    this.endNanos = endNanos;
-    this.scratch = scratch;
+  private Budget(Budget outer, Duration time) {
+    options = outer.options;
+    crew = outer.crew;
+    whole = time;
+    endNanos = System.nanoTime() + time.toNanos();
+    lastNanos = outer.lastNanos;
+    scratch = outer.scratch;
   }
 
   /** A fraction of this budget's whole time from now on, or what is left if that is less. */
@@ -50,8 +54,7 @@ final class Budget implements AutoCloseable {
   }
 
   Budget atMost(Duration time) {
-    Duration least = Collections.min(List.of(time, left()));
-    return new Budget(options, crew, least, System.nanoTime() + least.toNanos(), scratch);
+    return new Budget(this, Collections.min(List.of(time, left())));
   }
 
   /** A fraction of what is left. */
@@ -61,6 +64,10 @@ final class Budget implements AutoCloseable {
 
   boolean isSpent() {
     return System.nanoTime() - endNanos >= 0;
+  }
+
+  boolean isWhollySpent() {
+    return System.nanoTime() - lastNanos >= 0;
   }
 
   Duration used() {
@@ -79,7 +86,7 @@ final class Budget implements AutoCloseable {
   }
 
   Rerun rerun(Check check) {
-    return new Rerun(check, options.time(left()), crew);
+    return new Rerun(check, options.time(Duration.ofNanos(lastNanos - System.nanoTime())), crew);
   }
 
   <T> T supervise(Supplier<T> task) {

@@ -32,7 +32,7 @@ public final class Drift {
           Violation.Kind.PROGRESS,
           Violation.Kind.EXCEPTION);
 
-  private static final int MOST_WITNESSES = 10;
+  private static final int MOST_WITNESSES = 5;
   private static final Pattern CAST_NAME =
       Pattern.compile("(.*)" + Pattern.quote(Cast.SUFFIX) + "(\\d{1,4})");
 

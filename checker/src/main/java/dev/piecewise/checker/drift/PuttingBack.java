@@ -116,9 +116,9 @@ final class PuttingBack {
 
   private Finding lost(Cast.Change change, Script script, Steering.Lost lost) {
     Optional<Script.Source> source = script.sourceAt(lost.cursor());
-    if (source.isEmpty() || !lost.wasThorough()) {
+    if (source.isEmpty() || !lost.thorough()) {
       String why =
-          lost.wasThorough()
+          lost.thorough()
               ? "the trace has faults or steps that are not possible beside the real "
                   + change.real()
               : "there was too little time to steer the real " + change.real() + " along the trace";
@@ -133,13 +133,13 @@ final class PuttingBack {
         String.format(
             Locale.ROOT,
             "not confirmed on real code, so the %s looks too loose. The real %s %s:\n%s"
-                + "That is after %,d steps of search, and is no proof that it never can. If the"
+                + "That is after %,d attempts, and is no proof that it never can. If the"
                 + " model is right to allow this, the fault is with %s.",
             change.model(),
             change.real(),
             how,
             describe(source.get()),
-            lost.steps(),
+            lost.attempts(),
             original.blames());
     return new Finding(Finding.Kind.TOO_LOOSE, text, change.model(), Optional.empty());
   }

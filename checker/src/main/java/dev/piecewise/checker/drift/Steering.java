@@ -30,6 +30,9 @@ final class Steering {
   /** A thread forgets its places after this many attempts in vain, in case all are doomed. */
   private static final int ATTEMPTS_BEFORE_A_FRESH_START = 1_500;
 
+  /** What a new world costs, so that the attempts on a tiny system are not millions. */
+  private static final long STEPS_TO_BEGIN = 50;
+
   private static final int FREE_RUNS = 10_000;
   private static final int FREE_STEPS_EACH = 600;
   private static final int CALM_STEPS = 2_000;
@@ -47,13 +50,9 @@ final class Steering {
   /**
    * No attempt got past a cue.
    *
-   * @param steps how many were spent on it
+   * @param thorough whether enough was tried to hold that against the model
    */
-  record Lost(int cursor, long steps) implements Outcome {
-    boolean wasThorough() {
-      return steps >= STEPS_TO_BE_HEARD;
-    }
-  }
+  record Lost(int cursor, long attempts, boolean thorough) implements Outcome {}
 
   private final Cast.Change change;
   private final Script script;
@@ -63,6 +62,7 @@ final class Steering {
   private final Budget budget;
   private final Budget forSteering;
   private final AtomicLong stepsWithoutGain = new AtomicLong();
+  private final AtomicLong attempts = new AtomicLong();
   private final AtomicInteger furthest = new AtomicInteger();
   private volatile Broke broke;
   private volatile Followed followed;
@@ -98,7 +98,7 @@ final class Steering {
     }
     return broke != null
         ? broke
-        : followed != null ? followed : new Lost(furthest.get(), stepsWithoutGain.get());
+        : followed != null ? followed : new Lost(furthest.get(), attempts.get(), isHeard());
   }
 
   /**
@@ -121,8 +121,13 @@ final class Steering {
   /** Once the script has been followed, it looks a little longer for harm that can be shown. */
   private boolean isOver() {
     return broke != null
-        || forSteering.isSpent()
+        || (isHeard() ? forSteering.isSpent() : budget.isWhollySpent())
         || stepsWithoutGain.get() > (followed == null ? STEPS_WITHOUT_GAIN : STEPS_TO_BE_HEARD / 4);
+  }
+
+  /** On a slow machine it takes more than its share of the time, rather than say nothing. */
+  private boolean isHeard() {
+    return !change.direct() || followed != null || stepsWithoutGain.get() >= STEPS_TO_BE_HEARD;
   }
 
   private void steer(SplittableRandom random) {
@@ -159,7 +164,8 @@ final class Steering {
     } catch (GaveUp | Found _) {
       // The judge of a refinement could not follow, or a predicate threw. Others may fare better.
     }
-    stepsWithoutGain.addAndGet(1L + world.history().length());
+    attempts.incrementAndGet();
+    stepsWithoutGain.addAndGet(STEPS_TO_BEGIN + world.history().length());
   }
 
   /** Every cue has been followed, and nothing has gone wrong yet. */

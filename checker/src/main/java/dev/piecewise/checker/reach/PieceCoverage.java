@@ -33,11 +33,12 @@ public record PieceCoverage(String piece, List<Count> counts) {
         .collect(Collectors.groupingBy(Part::name, TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
-        .map(each -> of(each.getKey(), Reachable.of(each.getKey(), each.getValue(), faces), reached))
+        .map(each -> of(each.getKey(), each.getValue(), faces, reached))
         .toList();
   }
 
-  private static PieceCoverage of(String piece, Set<Reached.Item> reachable, Set<Reached.Item> reached) {
+  private static PieceCoverage of(String piece, List<Part> parts, Set<Interface<?>> faces, Set<Reached.Item> reached) {
+    Set<Reached.Item> reachable = Reachable.of(piece, parts, faces, kinds(reached, piece, Reached.Verb.SENDS));
     var counts = new ArrayList<Count>();
     for (Reached.Verb verb : Reached.Verb.values()) {
       Set<String> done = kinds(reached, piece, verb);

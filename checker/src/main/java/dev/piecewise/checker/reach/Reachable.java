@@ -37,9 +37,18 @@ final class Reachable {
   }
 
   /**
-   * @param faces all the interfaces that it may send to
+   * A piece may make its own messages just to handle them, so those count as to be sent only if it
+   * has sent any of that interface.
+   *
+   * @param all the interfaces of every piece
    */
-  static Set<Reached.Item> of(String piece, List<Part> parts, Set<Interface<?>> faces) {
+  static Set<Reached.Item> of(String piece, List<Part> parts, Set<Interface<?>> all, Set<String> sent) {
+    Set<Interface<?>> faces = new HashSet<>(all);
+    parts.stream()
+        .flatMap(Part::faces)
+        .distinct()
+        .filter(own -> kindsOf(own.messages()).noneMatch(sent::contains))
+        .forEach(faces::remove);
     var reachable =
         new Reachable(
             piece, faces.stream().flatMap(face -> kindsOf(face.messages())).collect(Collectors.toSet()));

@@ -170,7 +170,7 @@ public final class Values {
 
   /** A value's class, with the variants that it holds of sealed types, enums and booleans. */
   public static String variantOf(Object value) {
-    if (value instanceof Enum<?> || value instanceof Boolean) {
+    if (value instanceof Enum<?> || value instanceof Boolean || value instanceof String) {
       return render(value);
     }
     Shape shape = Shape.of(value);

@@ -13,18 +13,18 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** A machine whose messages are words, and whose whole behaviour fits in a test. */
-final class Toy implements Machine<String>, Spontaneous {
-  static final String START = "start";
-  static final Interface<String> A = Interface.of("a", String.class);
-  static final Interface<String> B = Interface.of("b", String.class);
-  static final Interface<String> C = Interface.of("c", String.class);
+public final class Toy implements Machine<String>, Spontaneous {
+  public static final String START = "start";
+  public static final Interface<String> A = Interface.of("a", String.class);
+  public static final Interface<String> B = Interface.of("b", String.class);
+  public static final Interface<String> C = Interface.of("c", String.class);
 
-  interface Reaction {
+  public interface Reaction {
     void to(Toy toy, Context context);
   }
 
   /** Every message and reminder so far, the current one included. */
-  final List<String> heard = new ArrayList<>();
+  public final List<String> heard = new ArrayList<>();
 
   /** For whatever else a test needs to remember. */
   Object kept;
@@ -36,22 +36,22 @@ final class Toy implements Machine<String>, Spontaneous {
     this.reactions = reactions;
   }
 
-  static Piece real(String name, Ref<String> address, Map<String, Reaction> reactions) {
+  public static Piece real(String name, Ref<String> address, Map<String, Reaction> reactions) {
     return Piece.real(name).bind(_ -> new Toy(reactions), address.face()).start(address);
   }
 
-  static Piece model(String name, Ref<String> address, Map<String, Reaction> reactions) {
+  public static Piece model(String name, Ref<String> address, Map<String, Reaction> reactions) {
     return Piece.model(name).bind(_ -> new Toy(reactions), address.face()).start(address);
   }
 
   /** Sends some words in one step. */
-  static Reaction says(Ref<String> to, String... words) {
+  public static Reaction says(Ref<String> to, String... words) {
     List<String> all = List.of(words);
     return (_, context) -> all.forEach(word -> context.send(to, word));
   }
 
   /** Sends some words, each in a spontaneous step of its own. */
-  static Reaction saysLater(Ref<String> to, String... words) {
+  public static Reaction saysLater(Ref<String> to, String... words) {
     List<String> all = List.of(words);
     return (toy, _) -> all.forEach(word -> toy.owed.add(context -> context.send(to, word)));
   }

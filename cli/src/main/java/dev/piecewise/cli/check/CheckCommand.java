@@ -82,6 +82,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--verdicts", description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
+  private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
   @Override
@@ -146,20 +147,21 @@ public final class CheckCommand implements Callable<Integer> {
     return Exit.HELD;
   }
 
+  private Duration timeLeft() {
+    return time.minusNanos(System.nanoTime() - startNanos);
+  }
+
   private Options options() {
     return Options.standard().threads(threads).seed(seed).traces(traces);
   }
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
-    long start = System.nanoTime();
     var memory = new Memory(verdicts, selected, this::say);
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options());
     if (!noDiagnosis) {
-      Duration left =
-          time == null ? Diagnoses.USUAL_TIME : time.minusNanos(System.nanoTime() - start);
-      diagnoses.make(results, left, this::say);
+      diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
     }
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
@@ -237,7 +239,7 @@ public final class CheckCommand implements Callable<Integer> {
             .map(entry -> new Agenda.Item(entry.check(), options.suite(entry.suite())))
             .toList();
     List<Result> results =
-        new Agenda(items, threads, time, keepGoing)
+        new Agenda(items, threads, timeLeft(), keepGoing)
             .run(
                 result -> {
                   if (result.verdict() != Verdict.VIOLATED) {

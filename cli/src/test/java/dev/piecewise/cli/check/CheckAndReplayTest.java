@@ -55,6 +55,16 @@ class CheckAndReplayTest {
   }
 
   @Test
+  void aPassIsRememberedUnlessAllAreAskedFor() throws Exception {
+    run("1g", "check", "examples.tickets.office");
+    JsonNode again = run("1g", "check", "examples.tickets.office", "--json").json();
+    assertThat(again.at("/checks/0/result").asText()).isEqualTo("remembered");
+    assertThat(again.at("/coverage/0/takes/reached").asInt()).isPositive();
+    assertThat(run("1g", "check", "examples.tickets.office", "--all").output())
+        .doesNotContain("remembered");
+  }
+
+  @Test
   void aPlanPrintsWhatItRestsOn() throws Exception {
     assertThat(run("1g", "check", "examples.tickets").output())
         .contains("office model stands for office", "no crashes", "pass: 3 of 3");

@@ -1,0 +1,188 @@
+package dev.piecewise.checker.drift;
+
+import dev.piecewise.checker.Check;
+import java.time.Duration;
+import dev.piecewise.checker.Faults;
+import java.util.List;
+import java.util.Map;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.module.Part;
+import java.nio.file.Path;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.checker.Replay;
+import dev.piecewise.machine.Require;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import org.junit.jupiter.api.Test;
+import dev.piecewise.checker.traps.Toy;
+import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.piecewise.checker.traps.Toy.START;
+import static dev.piecewise.checker.traps.Toy.says;
+import static dev.piecewise.checker.traps.Toy.saysLater;
+
+/** A client asks a server, which asks a store. Only the store knows the answer: "yes". */
+class DriftTest {
+  private static final Ref<String> CLIENT = Toy.A.at(0);
+  private static final Ref<String> SERVER = Toy.B.at(1);
+  private static final Ref<String> STORE = Toy.C.at(2);
+  private static final Options OPTIONS =
+      Options.standard().threads(2).traces(Path.of("target", "traces"));
+
+  private static final Toy.Reaction PANICS = (_, _) -> Require.that(false, "it copes");
+  private static final Piece STORE_MODEL =
+      Toy.model("store model", STORE, Map.of("look", saysLater(SERVER, "found")));
+  private static final Piece SERVER_MODEL = serverModel(saysLater(CLIENT, "yes"));
+
+  /** The real store answers only after a few timers, of which the trace shows nothing. */
+  private static Piece store(int timers) {
+    Toy.Reaction waits =
+        (toy, context) -> {
+          if (toy.heard.size() <= timers) {
+            context.setTimer("look", Duration.ofSeconds(1));
+          } else {
+            context.send(SERVER, "found");
+          }
+        };
+    return Toy.real("store", STORE, Map.of("look", waits));
+  }
+
+  private static Piece server() {
+    return Toy.real("server", SERVER, Map.of("ask", says(STORE, "look"), "found", says(CLIENT, "yes")))
+        .and(STORE_MODEL)
+        .hide(Toy.C);
+  }
+
+  private static Piece serverModel(Toy.Reaction toAQuestion) {
+    return Toy.model("server model", SERVER, Map.of("ask", toAQuestion));
+  }
+
+  private static Piece client(String word, Toy.Reaction reaction) {
+    return Toy.real("client", CLIENT, Map.of(START, says(SERVER, "ask"), word, reaction));
+  }
+
+  private static Check against(Piece model, Piece client) {
+    return Check.named("client").of(client).within(model).faults(Faults.reordering());
+  }
+
+  /** The checks that discharge the models are all that says what they stand for. */
+  private static List<Suite> suites(Check check, Piece store) {
+    Piece model = check.environment().orElseThrow();
+    return List.of(
+        () ->
+            List.of(
+                check,
+                Check.named("server").of(server()).refines(model),
+                Check.named("store").of(store).refines(STORE_MODEL)));
+  }
+
+  private static Diagnosis diagnose(Check check, List<Suite> suites, Duration time) {
+    Result result = check.run(OPTIONS);
+    assertThat(result.verdict()).isEqualTo(Verdict.VIOLATED);
+    return new Drift(suites).diagnose(result, OPTIONS.time(time));
+  }
+
+  private static Diagnosis diagnose(Check check) {
+    return diagnose(check, suites(check, store(5)), Drift.USUAL_TIME);
+  }
+
+  private static Finding neighbours(Diagnosis diagnosis, Finding.Kind kind, String blames) {
+    Finding finding = diagnosis.neighbours().orElseThrow();
+    assertThat(finding.kind()).as(diagnosis.report()).isEqualTo(kind);
+    assertThat(diagnosis.blames()).isEqualTo(blames);
+    return finding;
+  }
+
+  @Test
+  void aRealBugIsConfirmedThroughEveryLayerWithATraceThatReplays() {
+    Check check = against(SERVER_MODEL, client("yes", PANICS));
+    Finding finding = neighbours(diagnose(check), Finding.Kind.CONFIRMED, "client");
+    assertThat(finding.text()).contains("confirmed on real code", "real server", "real store");
+
+    Path file = finding.trace().orElseThrow();
+    Check real = Drift.find(TraceFile.read(file).check(), suites(check, store(5))).orElseThrow();
+    assertThat(real.surrounding(real.subject()).composition().parts()).noneMatch(Part::model);
+    assertThat(real.replay(file).outcome()).isEqualTo(Replay.Outcome.RECURRED);
+  }
+
+  @Test
+  void aModelThatAllowsTooMuchIsNamedWithItsFirstImpossibleStep() {
+    Check check = against(serverModel(saysLater(CLIENT, "yes", "no")), client("no", PANICS));
+    assertThat(neighbours(diagnose(check), Finding.Kind.TOO_LOOSE, "server model").text())
+        .contains("could not follow", "send \"no\"", "no proof")
+        .doesNotContain("send \"yes\"");
+  }
+
+  @Test
+  void aModelThatPromisesTooLittleProgressIsNamed() {
+    Toy.Reaction maybe = (_, context) -> {
+      if (context.chooseBoolean()) {
+        context.send(CLIENT, "yes");
+      }
+    };
+    Check check =
+        against(serverModel(maybe), client("yes", (_, _) -> {}))
+            .finishes("it hears", view -> view.at(CLIENT, Toy.class).heard.contains("yes"));
+    neighbours(diagnose(check), Finding.Kind.TOO_LOOSE, "server model");
+  }
+
+  @Test
+  void aModelBeneathTheChecksOwnIsNeverBlamed() {
+    Check check = against(SERVER_MODEL, client("yes", PANICS));
+    Piece mute = Toy.real("store", STORE, Map.of());
+    Diagnosis diagnosis = diagnose(check, suites(check, mute), Drift.USUAL_TIME);
+    assertThat(neighbours(diagnosis, Finding.Kind.CONFIRMED, "client").text())
+        .contains("The store model still stands in");
+  }
+
+  @Test
+  void aRuleOfTheModelsOwnStaysTheSendersFault() {
+    Piece model = serverModel((_, _) -> Require.ofSender(false, "nobody asks"));
+    neighbours(diagnose(against(model, client("no", PANICS))), Finding.Kind.FOLLOWED, "client");
+  }
+
+  @Test
+  void withoutTimeNoModelIsBlamed() {
+    Check check = against(serverModel(saysLater(CLIENT, "no")), client("no", PANICS));
+    neighbours(
+        diagnose(check, suites(check, store(5)), Duration.ZERO), Finding.Kind.UNDECIDED, "client");
+  }
+
+  @Test
+  void theShortestVisibleTraceIsNotTheOneWithTheFewestSteps() {
+    Toy.Reaction broods =
+        (toy, context) -> {
+          if (toy.heard.size() < 10) {
+            context.soon("brood");
+          } else {
+            context.send(CLIENT, "unasked");
+          }
+        };
+    Piece server =
+        Toy.real("server", SERVER, Map.of(START, broods, "brood", broods, "ask", says(CLIENT, "yes"), "thanks", says(CLIENT, "welcome")));
+    Piece client = Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"), "yes", says(SERVER, "thanks")));
+    Check check = against(client, server).refines(SERVER_MODEL);
+
+    Result result = check.run(OPTIONS);
+    assertThat(result.violation().orElseThrow().detail()).contains("welcome");
+    Finding finding = new Drift(List.of()).diagnose(result, OPTIONS).ownModel().orElseThrow();
+    assertThat(finding.text())
+        .contains("the shortest visible trace", "1. send \"unasked\"", "too strict")
+        .doesNotContain(" 2. ");
+    assertThat(check.replay(finding.trace().orElseThrow()).outcome())
+        .isEqualTo(Replay.Outcome.RECURRED);
+  }
+
+  @Test
+  void slackIsWhatOnlyTheModelDoes() {
+    Check check =
+        Check.named("server")
+            .of(server())
+            .refines(serverModel(saysLater(CLIENT, "yes", "no")))
+            .within(Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"))));
+    List<Slack> report = Slack.of(List.of(check), OPTIONS.time(Duration.ofSeconds(3)));
+    assertThat(report.getFirst().unseen()).singleElement().asString().startsWith("sends \"no\"");
+  }
+}

@@ -1,0 +1,230 @@
+package dev.piecewise.checker.memory;
+
+import java.util.ArrayList;
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import dev.piecewise.checker.module.Lists;
+import java.util.Map;
+import java.util.Optional;
+import dev.piecewise.checker.Options;
+import java.nio.file.Path;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.piecewise.checker.Suite;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.net.URL;
+import java.net.URLClassLoader;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compiles a small project, changes one thing, and sees whether its pass is still believed. */
+class StaleVerdictsTest {
+  private static final Effort DECLARED = Effort.asDeclared(1);
+
+  private final Map<String, String> sources =
+      new HashMap<>(
+          Map.of(
+              "Checks",
+              """
+              public class Checks implements Suite {
+                public List<Check> checks() {
+                  return List.of(
+                      Check.named("c")
+                          .of(Piece.real("p").bind(_ -> new Server(), Server.FACE).start(Server.FACE.at(0)))
+                          .invariant("small", view -> view.inFlight() < 5)
+                          .search(Search.deep(Bounds.standard().timers(3), 10, 10)));
+                }
+              }""",
+              "Server",
+              """
+              class Server implements Machine<Message> {
+                static final Interface<Message> FACE = Interface.of("s", Message.class);
+                public void receive(Message message, Context context) {
+                  if (context.choose(Limits.MOST) == 99) {
+                    Rare.run();
+                  }
+                }
+              }""",
+              "Message",
+              "sealed interface Message { record Unsent(int first) implements Message {} }",
+              "Limits",
+              "class Limits { static final int MOST = 100; }",
+              "Rare",
+              "class Rare { static void run() { Rarer.count = 1; } }",
+              "Rarer",
+              "class Rarer { static long count = 7; }",
+              "Neighbour",
+              "class Neighbour { int size = 11; }"));
+
+  @TempDir Path folder;
+  private final List<Path> firstOnThePath = new ArrayList<>();
+  private int builds;
+
+  private record Build(Check check, Fingerprints.Fingerprint fingerprint) {
+    Fingerprints.Hash hash() {
+      return (Fingerprints.Hash) fingerprint;
+    }
+  }
+
+  private Path compile() throws IOException {
+    Path classes = Files.createDirectory(folder.resolve("classes" + builds++));
+    var arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
+    for (var source : sources.entrySet()) {
+      String text = "import dev.piecewise.checker.*; import dev.piecewise.machine.*; import java.util.*;\n";
+      arguments.add(Files.writeString(folder.resolve(source.getKey() + ".java"), text + source.getValue()).toString());
+    }
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new))).isZero();
+    return classes;
+  }
+
+  private Build build() throws Exception {
+    List<Path> path = Lists.plus(firstOnThePath, compile());
+    var urls = new ArrayList<URL>();
+    for (Path entry : path) {
+      urls.add(entry.toUri().toURL());
+    }
+    var loader = new URLClassLoader(urls.toArray(URL[]::new), getClass().getClassLoader());
+    Class<? extends Suite> suite = loader.loadClass("Checks").asSubclass(Suite.class);
+    Check check = suite.getConstructor().newInstance().checks().getFirst();
+    return new Build(check, new Fingerprints(loader, path).of(suite));
+  }
+
+  private void edit(String source, String from, String to) {
+    assertThat(sources.get(source)).contains(from);
+    sources.put(source, sources.get(source).replace(from, to));
+  }
+
+  private Verdicts verdicts() {
+    return new Verdicts(folder.resolve("verdicts"));
+  }
+
+  private void learn(Build build, Check check, Optional<Effort> given) throws IOException {
+    Result result = check.run(Options.standard().threads(1).traces(folder));
+    verdicts().learn(result, build.hash(), given, Set.of());
+  }
+
+  private Build pass(Effort given) throws Exception {
+    Build build = build();
+    learn(build, build.check, Optional.of(given));
+    assertThat(isRemembered(build, given)).isTrue();
+    return build;
+  }
+
+  private boolean isRemembered(Build build, Effort asked) {
+    return verdicts().recall(build.check, build.hash(), asked).isPresent();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a handler, Server, == 99, == 98",
+    "a lambda, Checks, < 5, < 6",
+    "a bound, Checks, timers(3), timers(4)",
+    "an inlined constant, Limits, 100, 101",
+    "a class that no run has loaded, Rarer, 7, 8",
+    "a message that nobody names, Message, int first, long first"
+  })
+  void aChangeRunsItAgain(String what, String source, String from, String to) throws Exception {
+    pass(DECLARED);
+    edit(source, from, to);
+    assertThat(isRemembered(build(), DECLARED)).as(what).isFalse();
+  }
+
+  @Test
+  void aChangeElsewhereDoesNot() throws Exception {
+    pass(DECLARED);
+    edit("Neighbour", "11", "12");
+    Build build = build();
+    Result result = verdicts().recall(build.check, build.hash(), DECLARED).orElseThrow().result();
+    assertThat(result.report()).startsWith("remembered").contains("sampled at", "10 runs");
+  }
+
+  @Test
+  void aLibraryThatComesFirstOnTheClassPathCounts() throws Exception {
+    pass(DECLARED);
+    edit("Rarer", "7", "8");
+    firstOnThePath.add(compile());
+    edit("Rarer", "8", "7");
+    assertThat(isRemembered(build(), DECLARED)).isFalse();
+  }
+
+  @Test
+  void codeThatLooksThingsUpByNameDependsOnEverything() throws Exception {
+    edit("Rare", "Rarer.count = 1;", "Rare.class.getResource(\"Neigh\" + \"bour.class\");");
+    pass(DECLARED);
+    edit("Neighbour", "11", "12");
+    assertThat(isRemembered(build(), DECLARED)).isFalse();
+  }
+
+  @Test
+  void codeThatReadsAPropertyIsNeverRemembered() throws Exception {
+    edit("Rarer", "7", "Long.getLong(\"count\", 7)");
+    assertThat(build().fingerprint).isEqualTo(new Fingerprints.Unknowable("Rarer uses java.lang.Long.getLong"));
+  }
+
+  @Test
+  void anotherJdkRunsItAgain() throws Exception {
+    pass(DECLARED);
+    String version = System.setProperty("java.vm.version", "another");
+    try {
+      assertThat(isRemembered(build(), DECLARED)).isFalse();
+    } finally {
+      System.setProperty("java.vm.version", version);
+    }
+  }
+
+  @Test
+  void aSampleCountsOnlyForItsSeedAndForNoMoreEffort() throws Exception {
+    Duration minute = Duration.ofMinutes(1);
+    Build build = pass(Effort.timed(1, minute, 8, 100));
+    assertThat(isRemembered(build, Effort.timed(1, minute, 4, 100))).isTrue();
+    assertThat(
+            List.of(
+                DECLARED,
+                Effort.timed(2, minute, 8, 100),
+                Effort.timed(1, minute.plusSeconds(1), 8, 100),
+                Effort.timed(1, minute, 9, 100),
+                Effort.timed(1, minute, 8, 1)))
+        .noneMatch(asked -> isRemembered(build, asked));
+  }
+
+  @Test
+  void anExhaustedSearchCountsForAnySeedAndEffort() throws Exception {
+    Build build = build();
+    learn(build, build.check.search(Search.exhaustive(Bounds.standard())), Optional.empty());
+    assertThat(isRemembered(build, Effort.timed(2, Duration.ofDays(1), 64, 1))).isTrue();
+  }
+
+  @Test
+  void aSampleThatWasCalledOffIsNotKept() throws Exception {
+    Build build = build();
+    learn(build, build.check, Optional.empty());
+    assertThat(folder.resolve("verdicts")).doesNotExist();
+  }
+
+  @Test
+  void aViolationUnderAnotherSeedWipesOutThePass() throws Exception {
+    Build build = pass(DECLARED);
+    learn(build, build.check.invariant("never", _ -> false), Optional.of(Effort.asDeclared(2)));
+    assertThat(isRemembered(build, DECLARED)).isFalse();
+  }
+
+  @Test
+  void aDamagedFileIsNotBelieved() throws Exception {
+    Build build = pass(DECLARED);
+    try (Stream<Path> files = Files.walk(folder.resolve("verdicts"))) {
+      Path file = files.filter(Files::isRegularFile).findFirst().orElseThrow();
+      Files.writeString(file, Files.readString(file).replace("sampled", "exhausted"));
+    }
+    assertThat(isRemembered(build, DECLARED)).isFalse();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.piecewise.cli.check;
+
+import java.util.ArrayList;
+import dev.piecewise.cli.bugs.Bugs;
+import dev.piecewise.cli.Exit;
+import java.io.File;
+import dev.piecewise.checker.memory.Fingerprints;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.piecewise.checker.plant.Overlay;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import dev.piecewise.checker.Suite;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URL;
+import java.net.URLClassLoader;
+
+/** The store's own models and code, each changed by a patch from {@code bugs/}. */
+class StoreDriftTest {
+  @TempDir Path folder;
+
+  private record Ended(int code, String output) {}
+
+  private Overlay plant(String bug) throws IOException {
+    return Bugs.plant(Bugs.named(bug), folder.resolve(bug));
+  }
+
+  private Ended run(Overlay planted, String... arguments) throws Exception {
+    Process process =
+        Bugs.verb(planted, List.of(arguments))
+            .directory(folder.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Ended(process.waitFor(), output);
+  }
+
+  private JsonNode failure(Overlay planted, String check) throws Exception {
+    Ended ended = run(planted, "check", check, "--threads", "4", "--json");
+    assertThat(ended.code).as(ended.output).isEqualTo(Exit.FAILED);
+    return new ObjectMapper().readTree(ended.output).at("/checks/0");
+  }
+
+  @Test
+  void aTooLooseModelIsBlamedInThePlaceOfItsClient() throws Exception {
+    JsonNode check = failure(plant("too-loose-table-model"), "participant.refines-shard.stale-leader");
+    assertThat(check.get("blames").asText()).isEqualTo("table model");
+    assertThat(check.at("/neighbours/finding").asText()).isEqualTo("too loose");
+    assertThat(check.at("/neighbours/text").asText()).contains("acknowledges a write");
+  }
+
+  @Test
+  void aTooStrictModelIsShownWhatRealCodeDoes() throws Exception {
+    Overlay planted = plant("too-strict-table-model");
+    JsonNode check = failure(planted, "table.refines.leaders");
+    assertThat(check.at("/own_model/finding").asText()).isEqualTo("too strict");
+    assertThat(check.at("/own_model/text").asText())
+        .contains("visible trace", "table model cannot produce", "It allows there");
+
+    assertThat(check.at("/neighbours/text").asText()).contains("confirmed on real code");
+    Ended replayed = run(planted, "replay", check.at("/neighbours/trace").asText());
+    assertThat(replayed.code).isEqualTo(Exit.FAILED);
+    assertThat(replayed.output).contains("The violation recurs.").doesNotContain("log/0@0 chooses");
+  }
+
+  @Test
+  void aChangeToCodeStalesItsOwnChecksAndAChangeToAModelThoseThatRelyOnIt() throws Exception {
+    assertThat(staledBy("forgotten-means-failed"))
+        .contains("CoordinatorChecks")
+        .doesNotContain("ReplicationChecks", "TableChecks", "ParticipantChecks", "ConnectionChecks");
+    assertThat(staledBy("too-loose-table-model"))
+        .contains("TableChecks", "ParticipantChecks")
+        .doesNotContain("ReplicationChecks", "CoordinatorChecks", "ConnectionChecks");
+  }
+
+  private List<String> staledBy(String bug) throws Exception {
+    var path = new ArrayList<>(List.of(plant(bug).folder()));
+    Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).map(Path::of).forEach(path::add);
+    var urls = new ArrayList<URL>();
+    for (Path entry : path) {
+      urls.add(entry.toUri().toURL());
+    }
+    try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
+      var before = Fingerprints.ofThisProcess();
+      var after = new Fingerprints(loader, path);
+      return Suite.all().stream()
+          .map(Suite::getClass)
+          .filter(suite -> !(before.of(suite) instanceof Fingerprints.Hash hash && hash.equals(after.of(suite))))
+          .map(Class::getSimpleName)
+          .toList();
+    }
+  }
+}
