@@ -1,18 +1,19 @@
 package dev.piecewise.checker.memory;
 
-import java.util.regex.Pattern;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What a class file depends on, from its constant pool. That names every class that its code, its
- * lambdas, its signatures and its permitted subclasses can lead to, whether or not a run goes there.
+ * lambdas, its signatures and its permitted subclasses can lead to, whether or not a run goes
+ * there.
  *
  * @param names of other classes, with slashes
  * @param lookup some call by which it may reach code that it does not name, or null

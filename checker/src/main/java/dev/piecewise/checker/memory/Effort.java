@@ -1,6 +1,7 @@
 package dev.piecewise.checker.memory;
 
 import java.time.Duration;
+
 /**
  * How hard a check was asked to look.
  *

@@ -1,20 +1,21 @@
 package dev.piecewise.checker.memory;
 
+import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.search.Agenda;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.SortedSet;
-import java.util.stream.Stream;
-import dev.piecewise.checker.Suite;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.io.UncheckedIOException;import java.net.URL;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Hashes all that a suite's checks can depend on: every class that the suite or the checker names,
@@ -92,7 +93,9 @@ public final class Fingerprints {
       level =
           level.parallelStream()
               .flatMap(name -> factsOf(name).names().stream())
-              .filter(name -> !all.contains(name) && !name.startsWith("java/") && !name.startsWith(LOGGING))
+              .filter(
+                  name ->
+                      !all.contains(name) && !name.startsWith("java/") && !name.startsWith(LOGGING))
               .distinct()
               .toList();
     }

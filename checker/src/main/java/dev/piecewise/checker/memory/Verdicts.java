@@ -1,26 +1,26 @@
 package dev.piecewise.checker.memory;
 
 import dev.piecewise.checker.Check;
-import java.util.stream.Collectors;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.reach.Reached;
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Properties;
-import dev.piecewise.checker.reach.Reached;
-import dev.piecewise.checker.Result;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.piecewise.checker.Verdict;import java.time.temporal.ChronoUnit;
-
-import java.io.StringReader;
-import java.io.StringWriter;
 
 /**
  * The passes that a folder remembers. Nothing else is kept: a check that failed, or could not
@@ -49,7 +49,8 @@ public final class Verdicts {
         .filter(
             it ->
                 it.getProperty("verdict").equals("exhausted")
-                    || new Effort(number(it, "seed"), Double.parseDouble(it.getProperty("core seconds")))
+                    || new Effort(
+                            number(it, "seed"), Double.parseDouble(it.getProperty("core seconds")))
                         .covers(asked))
         .findFirst()
         .map(it -> remembered(check, it));
@@ -72,7 +73,8 @@ public final class Verdicts {
         }
       }
     } else if (result.verdict() == Verdict.EXHAUSTED) {
-      write(fileOf(check, code, "exhausted"), describe(result, code, Effort.asDeclared(0), reached));
+      write(
+          fileOf(check, code, "exhausted"), describe(result, code, Effort.asDeclared(0), reached));
     } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
       write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
     }

@@ -1,15 +1,16 @@
 package dev.piecewise.checker.reach;
 
-import java.util.ArrayList;
 import dev.piecewise.checker.Check;
-import java.util.stream.Collectors;
-import dev.piecewise.machine.Interface;
-import java.util.List;
 import dev.piecewise.checker.module.Part;
+import dev.piecewise.machine.Interface;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** How much of one real piece some checks have reached between them. */
 public record PieceCoverage(String piece, List<Count> counts) {
   /**
@@ -37,8 +38,10 @@ public record PieceCoverage(String piece, List<Count> counts) {
         .toList();
   }
 
-  private static PieceCoverage of(String piece, List<Part> parts, Set<Interface<?>> faces, Set<Reached.Item> reached) {
-    Set<Reached.Item> reachable = Reachable.of(piece, parts, faces, kinds(reached, piece, Reached.Verb.SENDS));
+  private static PieceCoverage of(
+      String piece, List<Part> parts, Set<Interface<?>> faces, Set<Reached.Item> reached) {
+    Set<Reached.Item> reachable =
+        Reachable.of(piece, parts, faces, kinds(reached, piece, Reached.Verb.SENDS));
     var counts = new ArrayList<Count>();
     for (Reached.Verb verb : Reached.Verb.values()) {
       Set<String> done = kinds(reached, piece, verb);
@@ -91,7 +94,10 @@ public record PieceCoverage(String piece, List<Count> counts) {
         totals.add(count.reached + " of " + count.all() + " " + count.verb.things);
       }
       if (!count.never.isEmpty()) {
-        gaps.append("\n  never ").append(count.verb).append(": ").append(String.join(", ", count.never));
+        gaps.append("\n  never ")
+            .append(count.verb)
+            .append(": ")
+            .append(String.join(", ", count.never));
       }
     }
     return totals + gaps.toString();

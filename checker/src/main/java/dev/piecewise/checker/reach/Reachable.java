@@ -1,15 +1,10 @@
 package dev.piecewise.checker.reach;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.piecewise.machine.Interface;
-import java.util.List;
-import dev.piecewise.checker.module.Part;
-import dev.piecewise.machine.Ref;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -19,6 +14,11 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a real piece could reach, without anybody listing it: it takes the messages of its
@@ -42,7 +42,8 @@ final class Reachable {
    *
    * @param all the interfaces of every piece
    */
-  static Set<Reached.Item> of(String piece, List<Part> parts, Set<Interface<?>> all, Set<String> sent) {
+  static Set<Reached.Item> of(
+      String piece, List<Part> parts, Set<Interface<?>> all, Set<String> sent) {
     Set<Interface<?>> faces = new HashSet<>(all);
     parts.stream()
         .flatMap(Part::faces)
@@ -51,7 +52,8 @@ final class Reachable {
         .forEach(faces::remove);
     var reachable =
         new Reachable(
-            piece, faces.stream().flatMap(face -> kindsOf(face.messages())).collect(Collectors.toSet()));
+            piece,
+            faces.stream().flatMap(face -> kindsOf(face.messages())).collect(Collectors.toSet()));
     parts.stream()
         .flatMap(Part::faces)
         .distinct()
@@ -63,7 +65,11 @@ final class Reachable {
             part.addresses()
                 .filter(address -> address.face().equals(binding.faces().getFirst()))
                 .findFirst()
-                .orElse(binding.faces().getFirst().at(part.addresses().mapToInt(Ref::node).min().orElse(0)));
+                .orElse(
+                    binding
+                        .faces()
+                        .getFirst()
+                        .at(part.addresses().mapToInt(Ref::node).min().orElse(0)));
         Class<?> machine = binding.factory().apply(example).getClass();
         reachable.scan(machine.getName().replace('.', '/'), machine);
       }
@@ -92,7 +98,9 @@ final class Reachable {
     try (InputStream bytes = machine.getClassLoader().getResourceAsStream(name + ".class")) {
       if (bytes != null) {
         ClassModel model = ClassFile.of().parse(bytes.readAllBytes());
-        model.methods().forEach(method -> method.code().ifPresent(code -> scan(code.elementList())));
+        model
+            .methods()
+            .forEach(method -> method.code().ifPresent(code -> scan(code.elementList())));
         for (var entry : model.constantPool()) {
           if (entry instanceof ClassEntry named) {
             scan(named.asInternalName(), machine);

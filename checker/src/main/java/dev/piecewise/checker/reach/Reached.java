@@ -1,6 +1,5 @@
 package dev.piecewise.checker.reach;
 
-import java.util.Locale;
 import dev.piecewise.checker.Onlooker;
 import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.step.Emission;
@@ -9,6 +8,7 @@ import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Reaction;
 import dev.piecewise.machine.Machine;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

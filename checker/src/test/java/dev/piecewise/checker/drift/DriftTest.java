@@ -1,27 +1,28 @@
 package dev.piecewise.checker.drift;
 
-import dev.piecewise.checker.Check;
-import java.time.Duration;
-import dev.piecewise.checker.Faults;
-import java.util.List;
-import java.util.Map;
-import dev.piecewise.checker.Options;
-import dev.piecewise.checker.module.Part;
-import java.nio.file.Path;
-import dev.piecewise.checker.Piece;
-import dev.piecewise.machine.Ref;
-import dev.piecewise.checker.Replay;
-import dev.piecewise.machine.Require;
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.Suite;
-import org.junit.jupiter.api.Test;
-import dev.piecewise.checker.traps.Toy;
-import dev.piecewise.checker.trace.TraceFile;
-import dev.piecewise.checker.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.piecewise.checker.traps.Toy.START;
 import static dev.piecewise.checker.traps.Toy.says;
 import static dev.piecewise.checker.traps.Toy.saysLater;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Replay;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.traps.Toy;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** A client asks a server, which asks a store. Only the store knows the answer: "yes". */
 class DriftTest {
@@ -50,7 +51,8 @@ class DriftTest {
   }
 
   private static Piece server() {
-    return Toy.real("server", SERVER, Map.of("ask", says(STORE, "look"), "found", says(CLIENT, "yes")))
+    return Toy.real(
+            "server", SERVER, Map.of("ask", says(STORE, "look"), "found", says(CLIENT, "yes")))
         .and(STORE_MODEL)
         .hide(Toy.C);
   }
@@ -117,11 +119,12 @@ class DriftTest {
 
   @Test
   void aModelThatPromisesTooLittleProgressIsNamed() {
-    Toy.Reaction maybe = (_, context) -> {
-      if (context.chooseBoolean()) {
-        context.send(CLIENT, "yes");
-      }
-    };
+    Toy.Reaction maybe =
+        (_, context) -> {
+          if (context.chooseBoolean()) {
+            context.send(CLIENT, "yes");
+          }
+        };
     Check check =
         against(serverModel(maybe), client("yes", (_, _) -> {}))
             .finishes("it hears", view -> view.at(CLIENT, Toy.class).heard.contains("yes"));
@@ -161,8 +164,21 @@ class DriftTest {
           }
         };
     Piece server =
-        Toy.real("server", SERVER, Map.of(START, broods, "brood", broods, "ask", says(CLIENT, "yes"), "thanks", says(CLIENT, "welcome")));
-    Piece client = Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"), "yes", says(SERVER, "thanks")));
+        Toy.real(
+            "server",
+            SERVER,
+            Map.of(
+                START,
+                broods,
+                "brood",
+                broods,
+                "ask",
+                says(CLIENT, "yes"),
+                "thanks",
+                says(CLIENT, "welcome")));
+    Piece client =
+        Toy.model(
+            "client", CLIENT, Map.of(START, says(SERVER, "ask"), "yes", says(SERVER, "thanks")));
     Check check = against(client, server).refines(SERVER_MODEL);
 
     Result result = check.run(OPTIONS);

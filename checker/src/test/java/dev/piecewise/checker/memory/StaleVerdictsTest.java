@@ -1,29 +1,30 @@
 package dev.piecewise.checker.memory;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import dev.piecewise.checker.module.Lists;
-import java.util.Map;
-import java.util.Optional;
 import dev.piecewise.checker.Options;
-import java.nio.file.Path;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.piecewise.checker.Suite;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.piecewise.checker.module.Lists;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,7 +45,8 @@ class StaleVerdictsTest {
                           .invariant("small", view -> view.inFlight() < 5)
                           .search(Search.deep(Bounds.standard().timers(3), 10, 10)));
                 }
-              }""",
+              }\
+              """,
               "Server",
               """
               class Server implements Machine<Message> {
@@ -54,7 +56,8 @@ class StaleVerdictsTest {
                     Rare.run();
                   }
                 }
-              }""",
+              }\
+              """,
               "Message",
               "sealed interface Message { record Unsent(int first) implements Message {} }",
               "Limits",
@@ -80,10 +83,16 @@ class StaleVerdictsTest {
     Path classes = Files.createDirectory(folder.resolve("classes" + builds++));
     var arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
     for (var source : sources.entrySet()) {
-      String text = "import dev.piecewise.checker.*; import dev.piecewise.machine.*; import java.util.*;\n";
-      arguments.add(Files.writeString(folder.resolve(source.getKey() + ".java"), text + source.getValue()).toString());
+      String text =
+          "import dev.piecewise.checker.*; import dev.piecewise.machine.*; import java.util.*;\n";
+      arguments.add(
+          Files.writeString(folder.resolve(source.getKey() + ".java"), text + source.getValue())
+              .toString());
     }
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new))).isZero();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, arguments.toArray(String[]::new)))
+        .isZero();
     return classes;
   }
 
@@ -168,7 +177,8 @@ class StaleVerdictsTest {
   @Test
   void codeThatReadsAPropertyIsNeverRemembered() throws Exception {
     edit("Rarer", "7", "Long.getLong(\"count\", 7)");
-    assertThat(build().fingerprint).isEqualTo(new Fingerprints.Unknowable("Rarer uses java.lang.Long.getLong"));
+    assertThat(build().fingerprint)
+        .isEqualTo(new Fingerprints.Unknowable("Rarer uses java.lang.Long.getLong"));
   }
 
   @Test

@@ -1,14 +1,16 @@
 package dev.piecewise.checker.reach;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piecewise.checker.Check;
-import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Interface;
-import java.util.List;
-import dev.piecewise.machine.Machine;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class PieceCoverageTest {
   private static final Interface<Message> DOOR = Interface.of("door", Message.class);
 
@@ -31,7 +33,8 @@ class PieceCoverageTest {
 
     @Override
     public void remind(Object reminder, Context context) {
-      context.send(DOOR.at(0), reminder == Reminder.KICK ? new Message.Kick() : new Message.Knock());
+      context.send(
+          DOOR.at(0), reminder == Reminder.KICK ? new Message.Kick() : new Message.Knock());
     }
 
     @Override
@@ -47,7 +50,8 @@ class PieceCoverageTest {
   @Test
   void whatWasNeverReachedIsListed() {
     var reached = new Reached();
-    Check check = Check.named("door").of(Piece.real("door").bind(_ -> new Door(), DOOR).start(DOOR.at(0)));
+    Check check =
+        Check.named("door").of(Piece.real("door").bind(_ -> new Door(), DOOR).start(DOOR.at(0)));
     check.observedBy(reached).run(Options.standard().threads(1));
     assertThat(PieceCoverage.of(List.of(check), reached.items()).getFirst().report())
         .isEqualTo(

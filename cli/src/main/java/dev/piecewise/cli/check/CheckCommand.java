@@ -1,8 +1,5 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.memory.Effort;
-import java.util.HashMap;
-import java.util.Optional;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,13 +12,16 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drift.Slack;
+import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.cli.Exit;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -79,7 +79,9 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--traces", description = "Where traces go. Default: ${DEFAULT-VALUE}.")
   private Path traces = Options.standard().traces();
 
-  @Option(names = "--verdicts", description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--verdicts",
+      description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
   private final long startNanos = System.nanoTime();
@@ -197,7 +199,9 @@ public final class CheckCommand implements Callable<Integer> {
             + " of "
             + results.size()
             + " checks held"
-            + (remembered == 0 ? "" : "; " + remembered + " were remembered (--all runs them again)"));
+            + (remembered == 0
+                ? ""
+                : "; " + remembered + " were remembered (--all runs them again)"));
     return code;
   }
 
@@ -220,7 +224,9 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private Effort effortOf(List<Catalogue.Entry> sharing) {
-    return time == null ? Effort.asDeclared(seed) : Effort.timed(seed, time, threads, sharing.size());
+    return time == null
+        ? Effort.asDeclared(seed)
+        : Effort.timed(seed, time, threads, sharing.size());
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {

@@ -1,24 +1,25 @@
 package dev.piecewise.cli.check;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.function.Consumer;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.memory.Fingerprints;
+import dev.piecewise.checker.memory.Verdicts;
+import dev.piecewise.checker.reach.PieceCoverage;
+import dev.piecewise.checker.reach.Reached;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.piecewise.checker.reach.PieceCoverage;
-import dev.piecewise.checker.reach.Reached;
-import dev.piecewise.checker.Result;
 import java.util.Set;
-import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.memory.Verdicts;
+import java.util.function.Consumer;
+
 /** One command's use of remembered verdicts, and what its checks have reached, now or before. */
 final class Memory {
   private final Verdicts verdicts;
@@ -34,7 +35,8 @@ final class Memory {
     before.forEach(
         (suite, fingerprint) -> {
           if (fingerprint instanceof Fingerprints.Unknowable(String why)) {
-            say.accept("The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
+            say.accept(
+                "The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
           }
         });
   }

@@ -1,25 +1,25 @@
 package dev.piecewise.cli.check;
 
-import java.util.ArrayList;
-import dev.piecewise.cli.bugs.Bugs;
-import dev.piecewise.cli.Exit;
-import java.io.File;
-import dev.piecewise.checker.memory.Fingerprints;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.piecewise.checker.plant.Overlay;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import dev.piecewise.checker.Suite;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.memory.Fingerprints;
+import dev.piecewise.checker.plant.Overlay;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.bugs.Bugs;
+import java.io.File;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The store's own models and code, each changed by a patch from {@code bugs/}. */
 class StoreDriftTest {
@@ -49,10 +49,12 @@ class StoreDriftTest {
 
   @Test
   void aTooLooseModelIsBlamedInThePlaceOfItsClient() throws Exception {
-    JsonNode check = failure(plant("too-loose-table-model"), "participant.refines-shard.stale-leader");
+    JsonNode check =
+        failure(plant("too-loose-table-model"), "participant.refines-shard.stale-leader");
     assertThat(check.get("blames").asText()).isEqualTo("table model");
     assertThat(check.at("/neighbours/finding").asText()).isEqualTo("too loose");
-    assertThat(check.at("/neighbours/text").asText()).contains("acknowledges a write");
+    assertThat(check.at("/neighbours/text").asText())
+        .contains("The real table could not follow this step", "chooses to node");
   }
 
   @Test
@@ -73,7 +75,8 @@ class StoreDriftTest {
   void aChangeToCodeStalesItsOwnChecksAndAChangeToAModelThoseThatRelyOnIt() throws Exception {
     assertThat(staledBy("forgotten-means-failed"))
         .contains("CoordinatorChecks")
-        .doesNotContain("ReplicationChecks", "TableChecks", "ParticipantChecks", "ConnectionChecks");
+        .doesNotContain(
+            "ReplicationChecks", "TableChecks", "ParticipantChecks", "ConnectionChecks");
     assertThat(staledBy("too-loose-table-model"))
         .contains("TableChecks", "ParticipantChecks")
         .doesNotContain("ReplicationChecks", "CoordinatorChecks", "ConnectionChecks");
@@ -81,7 +84,9 @@ class StoreDriftTest {
 
   private List<String> staledBy(String bug) throws Exception {
     var path = new ArrayList<>(List.of(plant(bug).folder()));
-    Stream.of(System.getProperty("java.class.path").split(File.pathSeparator)).map(Path::of).forEach(path::add);
+    Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(Path::of)
+        .forEach(path::add);
     var urls = new ArrayList<URL>();
     for (Path entry : path) {
       urls.add(entry.toUri().toURL());
@@ -91,7 +96,10 @@ class StoreDriftTest {
       var after = new Fingerprints(loader, path);
       return Suite.all().stream()
           .map(Suite::getClass)
-          .filter(suite -> !(before.of(suite) instanceof Fingerprints.Hash hash && hash.equals(after.of(suite))))
+          .filter(
+              suite ->
+                  !(before.of(suite) instanceof Fingerprints.Hash hash
+                      && hash.equals(after.of(suite))))
           .map(Class::getSimpleName)
           .toList();
     }
