@@ -71,12 +71,12 @@ public final class Fingerprints {
       return new Unknowable("its class file cannot be read");
     }
     checker.forEach(name -> parts.put(name, factsOf(name).hash()));
-    for (String name : reachableFrom(suite)) {
+    SortedSet<String> own = reachableFrom(suite);
+    own.removeAll(checker);
+    for (String name : own) {
       ClassFacts found = factsOf(name);
       parts.put(name, found.hash());
-      if (checker.contains(name)) {
-        continue;
-      } else if (found.outsideInput() != null) {
+      if (found.outsideInput() != null) {
         return new Unknowable((name + " uses " + found.outsideInput()).replace('/', '.'));
       } else if (found.lookup() != null) {
         parts.put("class path", wholeClassPath());
