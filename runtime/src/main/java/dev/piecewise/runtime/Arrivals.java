@@ -1,8 +1,10 @@
 package dev.piecewise.runtime;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.net.Network;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Passes what the network hears to the lanes. Until it is opened, the node is deaf. */
@@ -10,11 +12,13 @@ final class Arrivals implements Network.Listener {
   private record Audience(List<Lane> lanes, BooleanSupplier congested) {}
 
   private final Directory directory;
+  private final Set<Interface<?>> local;
   private final Health health;
   private final Handover handover = new Handover();
   private volatile Audience audience = new Audience(List.of(), () -> true);
 
-  Arrivals(Directory directory, Health health) {
+  Arrivals(Directory directory, Set<Interface<?>> local, Health health) {
+    this.local = local;
     this.directory = directory;
     this.health = health;
   }
@@ -33,6 +37,8 @@ final class Arrivals implements Network.Listener {
     Cell cell = directory.find(to);
     if (cell == null) {
       health.mark(Directory.UNDELIVERABLE);
+    } else if (local.contains(to.face())) {
+      health.mark("runtime: messages from afar to a local interface");
     } else {
       handover.add(cell.lane, new Input.Letter(cell, bytes, offset, length), length);
     }

@@ -74,6 +74,14 @@ final class Cell implements Context {
     }
   }
 
+  void receiveFromPeer(Object message) {
+    try {
+      receive(message);
+    } catch (IllegalStateException failure) {
+      throw new Provoked(failure);
+    }
+  }
+
   void remindIfArmed(Reminder reminder) {
     if (armed.remove(reminder.value, reminder)) {
       remind(reminder.value);

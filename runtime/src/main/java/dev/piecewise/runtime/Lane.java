@@ -207,7 +207,7 @@ final class Lane {
       case Input.Letter(Cell to, byte[] bytes, int offset, int length) -> {
         Envelope envelope = services.network().open(bytes, offset, length);
         if (envelope != null) {
-          to.receive(envelope.message());
+          to.receiveFromPeer(envelope.message());
         }
       }
       case Reminder reminder -> reminder.cell.remindIfArmed(reminder);

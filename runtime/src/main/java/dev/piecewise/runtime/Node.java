@@ -50,7 +50,7 @@ public final class Node implements AutoCloseable {
     health = new Health(settings.onFailure);
     directory = new Directory(bindings);
     folder = new DataFolder(settings, bindings, codec, health);
-    arrivals = new Arrivals(directory, health);
+    arrivals = new Arrivals(directory, settings.local, health);
     network = new Network(settings.network(), codec, arrivals);
     recorder = settings.recording.map(scope -> record(scope, codec));
     recorder.ifPresent(network::carry);

@@ -1,5 +1,6 @@
 package dev.piecewise.runtime;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.SharedLog;
 import dev.piecewise.runtime.net.Network;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Who a node is, and how it is tuned. Each setter changes these settings and returns them. */
@@ -24,6 +26,7 @@ public final class NodeSettings {
   int eventLoops = 1;
   int storageThreads = 1;
   boolean replicated;
+  Set<Interface<?>> local = Set.of();
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
 
   private Duration patience = Duration.ofMillis(200);
@@ -107,6 +110,12 @@ public final class NodeSettings {
    */
   public NodeSettings replicated(boolean elsewhere) {
     replicated = elsewhere;
+    return this;
+  }
+
+  /** Interfaces that only this node's own machines may send to. A peer's messages are dropped. */
+  public NodeSettings local(Set<Interface<?>> faces) {
+    local = Set.copyOf(faces);
     return this;
   }
 

@@ -18,6 +18,9 @@ import java.util.List;
  * {@link #breaks} tells a test so.
  */
 public final class Codec {
+  /** Two bytes can ask for an object, so a value's size alone does not bound the heap it takes. */
+  private static final int MOST_FIELDS = 1 << 23;
+
   private final Catalog catalog;
   private final Shape anyValue;
   private final Shape references;
@@ -67,12 +70,27 @@ public final class Codec {
 
   static Object decode(Shape anyValue, byte[] bytes, int offset, int length) {
     try {
+      if (length > MOST_FIELDS) {
+        requireFewFields(CodedInputStream.newInstance(bytes, offset, length));
+      }
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
       Object value = anyValue.read(in, 0);
       in.checkLastTagWas(0);
       return value;
     } catch (IOException e) {
       throw new MalformedValue("not in the wire format", e);
+    }
+  }
+
+  private static void requireFewFields(CodedInputStream in) throws IOException {
+    for (int fields = 0; !in.isAtEnd(); fields++) {
+      if (fields > MOST_FIELDS) {
+        throw new MalformedValue("a value has too many parts");
+      }
+      int tag = in.readTag();
+      if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_START_GROUP && !Shape.isEnd(tag)) {
+        in.skipField(tag);
+      }
     }
   }
 

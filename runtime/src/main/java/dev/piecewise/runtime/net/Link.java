@@ -1,7 +1,9 @@
 package dev.piecewise.runtime.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -17,14 +19,21 @@ final class Link extends ByteToMessageDecoder {
   private static final Logger log = LoggerFactory.getLogger(Link.class);
 
   /** Longer than the pause between an idle peer's pings, so only a dead connection reaches it. */
-  private static final int ABANDONED_SECONDS = 15;
+  static final int SWEEP_SECONDS = 15;
+
+  /** A frame that grows by less than this between sweeps is only there to hold the connection. */
+  private static final int LEAST_PROGRESS_BYTES = 64 << 10;
 
   private final Network network;
   private final boolean dialled;
   private Peer peer;
   private Channel channel;
   private boolean greeted;
-  private boolean readLately;
+  private boolean tookFrame;
+  private int heldAtSweep;
+
+  /** An empty write, which is done once all that was waiting before it has been taken. */
+  private ChannelFuture marker;
 
   /** The peer is null for a connection that was accepted, until it says who it is. */
   Link(Network network, Peer peer) {
@@ -36,6 +45,7 @@ final class Link extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    network.crowd().entered(channel);
     if (dialled) {
       channel.writeAndFlush(network.helloTo(peer).toFrame());
     }
@@ -43,15 +53,21 @@ final class Link extends ByteToMessageDecoder {
         context
             .executor()
             .scheduleWithFixedDelay(
-                this::closeIfAbandoned, ABANDONED_SECONDS, ABANDONED_SECONDS, TimeUnit.SECONDS);
+                this::closeIfUseless, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> sweep.cancel(false));
   }
 
-  private void closeIfAbandoned() {
-    if (!readLately) {
+  /** Hangs up on whoever is silent, drips, or does not read. */
+  private void closeIfUseless() {
+    int held = actualReadableBytes();
+    boolean speaks = tookFrame || held - heldAtSweep >= LEAST_PROGRESS_BYTES;
+    if (!speaks || (marker != null && !marker.isDone())) {
       channel.close();
+      return;
     }
-    readLately = false;
+    tookFrame = false;
+    heldAtSweep = held;
+    marker = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
   }
 
   @Override
@@ -62,13 +78,14 @@ final class Link extends ByteToMessageDecoder {
     }
     if (greeted) {
       // Part of a frame counts, so that one large message on a slow link raises no suspicion.
-      readLately = true;
       peer.heardOn(channel);
     }
     ByteBuf frame = Frames.take(in, greeted ? Frames.MAX_BYTES : Hello.MAX_BYTES);
+    network.crowd().holds(channel, frame == null ? in.readableBytes() : 0);
     if (frame == null) {
       return;
     }
+    tookFrame = true;
     if (!greeted) {
       greet(Hello.read(frame));
       return;
@@ -96,12 +113,17 @@ final class Link extends ByteToMessageDecoder {
     network.vet(hello);
     if (!dialled) {
       peer = network.peer(hello.from());
+      if (peer.isImpersonatedOn(channel)) {
+        throw new CorruptedFrameException("node " + peer.node() + " is alive at another address");
+      }
       channel.writeAndFlush(network.helloTo(peer).toFrame());
     } else if (hello.from() != peer.node()) {
       throw new CorruptedFrameException("it is node " + hello.from() + ", not " + peer.node());
     }
     greeted = true;
-    readLately = true;
+    if (peer.hasAddress()) {
+      network.crowd().recognized(channel);
+    }
     peer.connected(channel);
   }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +78,7 @@ public final class Network implements AutoCloseable {
   private final EventLoop loop = Transport.newGroup(1, "network").next();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
+  private final Crowd crowd = new Crowd();
   private CausalClock clock = CausalClock.NONE;
   private boolean flushScheduled;
   private volatile long nextComplaintNanos = System.nanoTime();
@@ -120,18 +122,30 @@ public final class Network implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
-    loop.scheduleWithFixedDelay(
-        guarded(() -> peers.values().forEach(Peer::tick)), 0, TICK.toNanos(), NANOSECONDS);
+    loop.scheduleWithFixedDelay(guarded(this::tick), 0, TICK.toNanos(), NANOSECONDS);
+  }
+
+  private void tick() {
+    peers.values().forEach(Peer::tick);
+    forgetStrangers();
+  }
+
+  void forgetStrangers() {
+    for (Peer peer : peers.values()) {
+      if (peer.isForgettable()) {
+        peers.computeIfPresent(peer.node(), (_, same) -> same.isForgettable() ? null : same);
+      }
+    }
   }
 
   /** Says where a node listens. */
   public void meet(int node, InetSocketAddress address) {
-    peer(node).moveTo(address);
+    change(node, peer -> peer.moveTo(address));
   }
 
   /** Asks for {@link Listener#suspect}, until a matching {@link #unwatch}. */
   public void watch(int node) {
-    peer(node).addWatchers(1);
+    change(node, peer -> peer.addWatchers(1));
   }
 
   public void unwatch(int node) {
@@ -151,13 +165,25 @@ public final class Network implements AutoCloseable {
     loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
+  Crowd crowd() {
+    return crowd;
+  }
+
   Peer peer(int node) {
     Peer peer = peers.get(node);
-    if (peer != null) {
-      return peer;
-    }
+    return peer != null ? peer : change(node, _ -> {});
+  }
+
+  /** In one step, so that the peer is not forgotten between being found and being changed. */
+  private Peer change(int node, Consumer<Peer> change) {
     int ticks = (int) Math.max(1, settings.patience().dividedBy(TICK));
-    return peers.computeIfAbsent(node, _ -> new Peer(this, node, ticks));
+    return peers.compute(
+        node,
+        (_, known) -> {
+          Peer peer = known != null ? known : new Peer(this, node, ticks);
+          change.accept(peer);
+          return peer;
+        });
   }
 
   /** Takes sealed frames from any thread. */
@@ -198,6 +224,10 @@ public final class Network implements AutoCloseable {
     while (messages.isReadable()) {
       int length = messages.readInt();
       int offset = messages.readerIndex() - base;
+      // Millions of tiny messages in one frame would overflow an inbox before it could push back.
+      if (offset > 2 * Frames.FULL_BYTES) {
+        throw new CorruptedFrameException("a frame goes on after it is full");
+      }
       messages.skipBytes(length);
       deliver(bytes, offset, length);
     }

@@ -42,7 +42,10 @@ final class Peer {
   /** Has finished its handshake. */
   private Channel current;
 
-  /** Has not. */
+  /** Came before {@link #current}, and the peer may still be using it. Any older one is closed. */
+  private Channel previous;
+
+  /** Has not finished its handshake. */
   private Channel dialling;
 
   private boolean sentSinceHeard;
@@ -67,6 +70,26 @@ final class Peer {
 
   void addWatchers(int change) {
     watchers.addAndGet(change);
+  }
+
+  boolean hasAddress() {
+    return address != null;
+  }
+
+  /** Whether nothing is known, wanted or open. Hellos and messages may name any number of nodes. */
+  boolean isForgettable() {
+    return address == null && watchers.get() == 0 && current == null && waiting.isEmpty();
+  }
+
+  /** A node dials from its own address. It may have moved, but not while it answers at the old. */
+  boolean isImpersonatedOn(Channel channel) {
+    return current != null && !suspected && isAtHome(current) && !isAtHome(channel);
+  }
+
+  private boolean isAtHome(Channel channel) {
+    return address != null
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && remote.getAddress().equals(address.getAddress());
   }
 
   boolean isSuspected() {
@@ -113,6 +136,12 @@ final class Peer {
     }
     Channel replaced = current;
     current = channel;
+    if (replaced != null) {
+      if (previous != null) {
+        previous.close();
+      }
+      previous = replaced;
+    }
     if (replaced != null && !replaced.isWritable()) {
       // Its backlog would count against the new connection until it timed out.
       replaced.close();

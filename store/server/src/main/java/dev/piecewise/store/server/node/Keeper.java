@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.runtime.Provoked;
 import dev.piecewise.runtime.Remains;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DiskFault;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a node running through the faults of its disk. Each one ends the node's life, which to its
  * machines and its peers is a crash. The next life begins once the disk takes writes again, without
- * any store that was found damaged. Any other failure is a bug, and halts the process.
+ * any store that was found damaged. So does a message that a handler chokes on, or one peer could
+ * stop every node for good. Any other failure is a bug, and halts the process.
  */
 public final class Keeper {
   private static final Logger log = LoggerFactory.getLogger(Keeper.class);
@@ -56,7 +58,7 @@ public final class Keeper {
 
   private void run() {
     try {
-      while (DiskFault.behind(awaitFailure()).isPresent()) {
+      while (mayPass(awaitFailure())) {
         stop();
         restart();
       }
@@ -67,6 +69,10 @@ public final class Keeper {
     } finally {
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  private static boolean mayPass(Throwable failure) {
+    return failure instanceof Provoked || DiskFault.behind(failure).isPresent();
   }
 
   private Throwable awaitFailure() throws InterruptedException {

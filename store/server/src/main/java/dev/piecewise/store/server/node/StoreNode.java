@@ -8,6 +8,8 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.placement.Tenant;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -148,6 +151,7 @@ public final class StoreNode implements AutoCloseable {
     Map<Integer, InetSocketAddress> peers = new HashMap<>();
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
+        .local(Set.of(Log.REPLICA, Log.CLIENT, Table.REPLICA, Table.CLIENT, Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
