@@ -25,6 +25,7 @@
     <module>audit</module>
     <module>examples</module>
     <module>cli</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

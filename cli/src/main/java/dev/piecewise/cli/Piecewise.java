@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       TestCommand.class,
+      FuzzCommand.class,
       CheckCommand.class,
       ReplayCommand.class,
       PlantCommand.class,

@@ -113,6 +113,9 @@ public final class HistoryFile implements Closeable {
                 line.get(3).valueStream().map(word -> texts.shared(word.asText())).toList(),
                 answered ? texts.reply(line.get(5)) : null));
       }
+    } catch (IllegalArgumentException nonsense) {
+      throw new IOException(
+          "in line " + (history.size() + 1) + ", " + nonsense.getMessage(), nonsense);
     }
     return history;
   }

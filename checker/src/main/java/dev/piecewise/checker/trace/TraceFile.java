@@ -57,6 +57,14 @@ public final class TraceFile {
    * @throws DamagedTrace if the file is missing, cut short, changed or not a trace
    */
   public static Trace read(Path file) {
+    try {
+      return parse(file);
+    } catch (NumberFormatException _) {
+      throw new DamagedTrace(file, "a step has something else where a number belongs");
+    }
+  }
+
+  private static Trace parse(Path file) {
     List<String> lines = bodyOf(file).lines().toList();
     var entries = new ArrayList<Trace.Entry>();
     for (int at = 0; at < lines.size(); at++) {

@@ -137,7 +137,7 @@ final class Segment {
   /** Whether a stream of this file has its header, and whole blocks up to a past {@link #end}. */
   boolean isWholeIn(InputStream bytes, long limit) throws IOException {
     byte[] page = new byte[PAGE_BYTES];
-    if (bytes.readNBytes(page, 0, PAGE_BYTES) < PAGE_BYTES
+    if (bytes.readNBytes(page, 0, PAGE_BYTES) < HEADER_BYTES
         || !Arrays.equals(page, 0, HEADER_BYTES, header().array(), 0, HEADER_BYTES)) {
       return false;
     }

@@ -44,6 +44,8 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
 
   public ClusterConfig {
     require(name != null && !name.isBlank(), "a cluster needs a name");
+    require(name.matches("\\P{Cntrl}{1,100}"), "a name has 100 characters at most, on one line");
+    require(nodes == null || nodes.stream().allMatch(Objects::nonNull), "a node cannot be null");
     require(shards >= 1 && shards <= Slots.COUNT, "a cluster has 1 to " + Slots.COUNT + " shards");
     require(
         nodes != null && !founders(nodes).isEmpty(), "a cluster needs a node that holds shards");

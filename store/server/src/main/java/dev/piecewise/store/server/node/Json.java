@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.node;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -9,7 +10,9 @@ import java.io.UncheckedIOException;
 /** Records as operators see them: JSON, with names in snake case. */
 public final class Json {
   private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private Json() {}
 
@@ -24,11 +27,18 @@ public final class Json {
   /** Throws {@link IllegalArgumentException}, with one sentence, if the text is no such value. */
   public static <T> T read(String text, Class<T> type) {
     try {
-      return MAPPER.readValue(text, type);
+      T value = MAPPER.readValue(text, type);
+      ClusterConfig.require(value != null, "it holds nothing");
+      return value;
     } catch (ValueInstantiationException failure) {
-      throw new IllegalArgumentException(failure.getCause().getMessage(), failure);
+      throw new IllegalArgumentException(inOneLine(failure.getCause().getMessage()), failure);
     } catch (JsonProcessingException failure) {
-      throw new IllegalArgumentException(failure.getOriginalMessage(), failure);
+      throw new IllegalArgumentException(inOneLine(failure.getOriginalMessage()), failure);
     }
+  }
+
+  /** A complaint may quote the text. */
+  private static String inOneLine(String complaint) {
+    return String.valueOf(complaint).replaceAll("\\R", " ");
   }
 }

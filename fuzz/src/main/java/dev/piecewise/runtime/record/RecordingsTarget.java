@@ -1,0 +1,82 @@
+package dev.piecewise.runtime.record;
+
+import dev.piecewise.fuzz.Pieces;
+import dev.piecewise.fuzz.Scratch;
+import dev.piecewise.fuzz.Target;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Envelope;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A node's recording. The first piece overwrites the start of its head, if it is not empty. Each
+ * other is a record under a good checksum: a kind, a number and a payload; or with '!' first, raw
+ * bytes.
+ */
+public final class RecordingsTarget implements Target {
+  private static final Interface<String> FACE = Interface.of("face", String.class);
+
+  private final Codec codec = Codec.of(List.of(FACE), List.of());
+
+  @Override
+  public void run(byte[] input) throws IOException {
+    List<byte[]> pieces = Pieces.of(input);
+    byte[] records = recordsOf(pieces.subList(1, pieces.size()));
+    ByteBuffer head = ByteBuffer.allocate(Head.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    head.putLong(Head.Field.CLOSED.ordinal() * Long.BYTES, 1);
+    head.putLong(Head.Field.WRITTEN.ordinal() * Long.BYTES, records.length);
+    head.putLong(Head.Field.DRAINED.ordinal() * Long.BYTES, records.length);
+    head.put(pieces.getFirst());
+
+    Path folder = Scratch.folder();
+    Path life = Files.createDirectory(folder.resolve("life-1"));
+    Files.writeString(folder.resolve("scope"), "all");
+    Files.write(life.resolve("head"), head.array());
+    Files.write(life.resolve("records"), records);
+    Files.write(life.resolve("ring"), records);
+    try {
+      new Recording(List.of(folder), codec).read(_ -> true, _ -> true);
+    } catch (Gap _) {
+      // Reported.
+    }
+  }
+
+  private static byte[] recordsOf(List<byte[]> pieces) {
+    var records = new ByteArrayOutputStream();
+    for (byte[] piece : pieces) {
+      if (piece.length >= 2 && piece[0] == '!') {
+        records.write(piece, 1, piece.length - 1);
+      } else if (piece.length >= 2) {
+        byte[] payload = Arrays.copyOfRange(piece, 2, piece.length);
+        Kind kind = Kind.values()[Math.floorMod(piece[0], Kind.values().length)];
+        var header = new byte[Records.HEADER_BYTES];
+        int sum = Records.sumOf(payload, payload.length);
+        Records.putHeader(
+            ByteBuffer.wrap(header), records.size(), kind, piece[1], payload.length, sum);
+        records.writeBytes(header);
+        records.writeBytes(payload);
+      }
+    }
+    return records.toByteArray();
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    Bytes message = Bytes.wrap(codec.encode(new Envelope(FACE.at(0), "subject")));
+    var pieces = new ArrayList<>(List.of(new byte[0]));
+    for (Kind kind : Kind.values()) {
+      pieces.add(Bytes.wrap(new byte[] {(byte) kind.ordinal(), 0}).concat(message).unwrap());
+    }
+    return List.of(
+        Pieces.join(pieces.toArray(byte[][]::new)), Pieces.join(new byte[72], pieces.get(1)));
+  }
+}
