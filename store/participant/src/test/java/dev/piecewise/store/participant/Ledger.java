@@ -120,7 +120,7 @@ final class Ledger {
     return account(found < 0 ? -found - 1 : found);
   }
 
-  private static Bytes account(int rank) {
+  static Bytes account(int rank) {
     return Bytes.of("account:" + rank);
   }
 }

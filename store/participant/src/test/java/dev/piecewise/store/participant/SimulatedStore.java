@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import java.util.LinkedHashMap;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
@@ -32,25 +34,50 @@ final class SimulatedStore implements Machine<Object> {
   /** The hints and the answers to surveys, in the order they came. */
   final List<Shard.Reply> otherReplies = new ArrayList<>();
 
+  final List<Resharding.Report> reports = new ArrayList<>();
+
   long retries;
-  private final ShardMap map;
-  private final Map<Attempt, Try> tries = new HashMap<>();
+
+  /** From the last order to split until its report; and the longest wait in that time, or after. */
+  long splitMicros;
+
+  long longestWaitMicros;
+
+  private final ShardMap founding;
+  private final Settings settings;
+  private ShardMap map;
+  private long splitAtMicros = Long.MAX_VALUE;
+  private final Map<Attempt, Try> tries = new LinkedHashMap<>();
   private long attempts;
 
   /** One attempt or read; a read has no age. */
-  private record Try(List<Part> parts, Age age, List<Vote> votes, Consumer<List<Vote>> answer) {}
+  private record Try(
+      List<Part> parts, Age age, Map<Integer, Vote> votes, Consumer<List<Vote>> answer) {
+    Try(List<Part> parts, Age age, Consumer<List<Vote>> answer) {
+      this(parts, age, new LinkedHashMap<>(), answer);
+    }
+  }
 
   SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings) {
     map = ShardMap.even(IntStream.range(0, shards).mapToObj(List::of).toList());
+    founding = map;
+    this.settings = settings;
     var own = IntStream.range(0, shards).mapToObj(_ -> new HashMap<Bytes, Cell>()).toList();
     cells.forEach((key, cell) -> own.get(shardOf(key)).put(key, cell));
     for (int shard = 0; shard < shards; shard++) {
-      Ref<?> address = Shard.at(shard, shard);
-      tables.add(new SteadyTable(Participant.rowsOf(own.get(shard))));
-      simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
-      simulation.add(new Participant(map, shard, settings), address, Participant.INTERFACES);
+      add(shard, Participant.rowsOf(own.get(shard)));
     }
-    simulation.add(this, SELF, List.of(Shard.CLIENT));
+    simulation.add(this, SELF, List.of(Shard.CLIENT, Resharding.DIRECTOR));
+  }
+
+  /** Has the slots from this one up handed to a new shard, on a node of its own. */
+  void split(int at) {
+    int parent = map.ownerOf(at).shard();
+    var child = new ShardMap.Owner(tables.size(), List.of(tables.size()), ShardMap.FOUNDING);
+    add(child.shard(), Map.of());
+    splitAtMicros = simulation.nowMicros();
+    var order = new Resharding.Split(tables.size(), at, child, SELF.as(Resharding.DIRECTOR));
+    context().send(Resharding.at(parent, parent), order);
   }
 
   int shardOf(Bytes key) {
@@ -59,12 +86,12 @@ final class SimulatedStore implements Machine<Object> {
 
   /** Retries conflicts under the same age, and gives the votes of the last attempt. */
   void transact(List<Part> parts, Consumer<List<Vote>> answer) {
-    prepare(new Try(parts, new Age(context().clockMillis(), attempts), new ArrayList<>(), answer));
+    prepare(new Try(parts, new Age(context().clockMillis(), attempts), timed(answer)));
   }
 
   void read(Part part, Consumer<List<Vote>> answer) {
     Attempt attempt = nextAttempt();
-    tries.put(attempt, new Try(List.of(part), null, new ArrayList<>(), answer));
+    tries.put(attempt, new Try(List.of(part), null, timed(answer)));
     send(part.slot(), new Shard.Read(attempt, part, SELF));
   }
 
@@ -92,26 +119,34 @@ final class SimulatedStore implements Machine<Object> {
 
   @Override
   public void receive(Object reply, Context context) {
-    if (!(reply instanceof Shard.Voted(Attempt attempt, int _, Vote vote))) {
-      otherReplies.add((Shard.Reply) reply);
-      return;
+    switch (reply) {
+      case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);
+      case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
+      case Resharding.Report report -> {
+        reports.add(report);
+        splitMicros = simulation.nowMicros() - splitAtMicros;
+      }
+      default -> otherReplies.add((Shard.Reply) reply);
     }
+  }
+
+  private void heard(Attempt attempt, int slot, Vote vote) {
     Try current = tries.get(attempt);
     if (current == null) {
       return;
     }
-    current.votes().add(vote);
+    current.votes().put(slot, vote);
     if (vote instanceof Vote.No || current.votes().size() == current.parts().size()) {
       tries.remove(attempt);
       if (current.parts().size() > 1) {
-        boolean commit = current.votes().stream().allMatch(Vote.Yes.class::isInstance);
+        boolean commit = current.votes().values().stream().allMatch(Vote.Yes.class::isInstance);
         current.parts().forEach(part -> send(part.slot(), new Shard.Decide(attempt, commit)));
       }
       if (vote == Vote.Refused.CONFLICT) {
         retries++;
-        prepare(new Try(current.parts(), current.age(), new ArrayList<>(), current.answer()));
+        prepare(new Try(current.parts(), current.age(), current.answer()));
       } else {
-        current.answer().accept(current.votes());
+        current.answer().accept(List.copyOf(current.votes().values()));
       }
     }
   }
@@ -119,10 +154,45 @@ final class SimulatedStore implements Machine<Object> {
   private void prepare(Try next) {
     Attempt attempt = nextAttempt();
     tries.put(attempt, next);
-    List<Integer> slots = next.parts().stream().map(Part::slot).toList();
-    for (Part part : next.parts()) {
-      send(part.slot(), new Shard.Prepare(attempt, next.age(), slots, part, SELF));
+    next.parts().forEach(part -> ask(attempt, next, part));
+  }
+
+  private void reroute(ShardMap.Range route) {
+    if (map.with(route).equals(map)) {
+      return;
     }
+    map = map.with(route);
+    tries.forEach(
+        (attempt, current) ->
+            current.parts().stream()
+                .filter(part -> route.slots().contains(part.slot()))
+                .forEach(part -> ask(attempt, current, part)));
+  }
+
+  private void ask(Attempt attempt, Try current, Part part) {
+    List<Integer> slots = current.parts().stream().map(Part::slot).toList();
+    send(
+        part.slot(),
+        current.age() == null
+            ? new Shard.Read(attempt, part, SELF)
+            : new Shard.Prepare(attempt, current.age(), slots, part, SELF));
+  }
+
+  private Consumer<List<Vote>> timed(Consumer<List<Vote>> answer) {
+    long began = simulation.nowMicros();
+    return votes -> {
+      if (began >= splitAtMicros) {
+        longestWaitMicros = Math.max(longestWaitMicros, simulation.nowMicros() - began);
+      }
+      answer.accept(votes);
+    };
+  }
+
+  private void add(int shard, Map<Bytes, ?> rows) {
+    Ref<?> address = Shard.at(shard, shard);
+    tables.add(new SteadyTable(rows));
+    simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
+    simulation.add(new Participant(founding, shard, settings), address, Participant.INTERFACES);
   }
 
   private Attempt nextAttempt() {

@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import java.util.ArrayList;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -19,6 +21,9 @@ final class SteadyTable implements Machine<Object> {
   final NavigableMap<Bytes, Object> rows;
   long writes;
 
+  /** While set, it commits nothing. */
+  boolean stalled;
+
   /** The weight of all the rows that have been read or scanned, and of the heaviest answer. */
   long bytesRead;
 
@@ -36,13 +41,21 @@ final class SteadyTable implements Machine<Object> {
   @Override
   public void receive(Object request, Context context) {
     switch (request) {
+      case Table.Write _ when stalled -> {}
       case Table.Write write -> context.setTimer(write, COMMIT);
       case Table.Confirm confirm -> context.setTimer(confirm, CONFIRMATION);
       case Table.Read read ->
           answer(read, read.keys().stream().filter(rows::containsKey).toList(), context);
       case Table.Scan scan -> {
-        var keys =
-            rows.subMap(scan.from(), scan.to()).keySet().stream().limit(scan.limit()).toList();
+        var keys = new ArrayList<Bytes>();
+        long bytes = 0;
+        for (var row : rows.subMap(scan.from(), scan.to()).entrySet()) {
+          if (keys.size() == scan.limit() || bytes >= scan.bytes()) {
+            break;
+          }
+          keys.add(row.getKey());
+          bytes += Sizes.of(row.getKey(), row.getValue());
+        }
         answer(scan, keys, context);
       }
       default -> throw new IllegalArgumentException(request.toString());

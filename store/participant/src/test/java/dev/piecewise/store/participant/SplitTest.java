@@ -1,0 +1,111 @@
+package dev.piecewise.store.participant;
+
+import java.util.ArrayList;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** How long a split holds requests up, and how much it has in hand. The time is virtual. */
+class SplitTest {
+  private static final Settings SETTINGS = Settings.production(Duration.ofHours(1));
+  private static final int MIDDLE = Slots.COUNT / 2;
+  private static final Bytes MEBIBYTE = Bytes.wrap(new byte[(1 << 20) - 100]);
+
+  @Test
+  void theHottestAccountChangesHandsWithoutAStall() {
+    var ledger = new Ledger(1);
+    int hottest = Slots.of(Ledger.account(0));
+    for (int second = 0; second < 2; second++) {
+      ledger.offer(40_000, ledger::transfer);
+      ledger.offer(10_000, ledger::balance);
+      ledger.store.simulation.runFor(Duration.ofMillis(500));
+      if (second == 1) {
+        ledger.store.split(hottest);
+      }
+      ledger.store.simulation.runFor(Duration.ofMillis(500));
+    }
+    ledger.store.simulation.runFor(Duration.ofSeconds(1));
+
+    System.out.println("HOT " + ledger.waitMillis(0.99) + " " + ledger.waitMillis(0.999)+ " " + ledger.waitMillis(1) + " " + ledger.store.longestWaitMicros);
+    assertThat(ledger.store.reports).singleElement().isInstanceOf(Resharding.SplitDone.class);
+    assertThat(ledger.waitMillis(1)).isLessThan(250);
+    assertThat(ledger.money()).isEqualTo(ledger.openingMoney);
+  }
+
+  @Test
+  void aLargeShardServesWhileItIsCopiedAndPausesForThreeCommits() {
+    var cells = new HashMap<Bytes, Cell>();
+    IntStream.range(0, 200_000).forEach(it -> cells.put(key(it), Cell.ABSENT.holding(key(it))));
+    var store = new SimulatedStore(1, cells, SETTINGS);
+    // Half of these keys are new, so the count has to follow them.
+    int answered = write(store, 20_000, 10_000, it -> new Op.Set(key(20 * it), key(it)));
+
+    System.out.println("LARGE " + store.longestWaitMicros + " " + store.splitMicros);
+    assertThat(answered).isEqualTo(20_000);
+    assertThat(store.reports).singleElement().isInstanceOf(Resharding.SplitDone.class);
+    assertThat(store.longestWaitMicros).isLessThan(20_000);
+    assertThat(store.tables.stream().mapToLong(SplitTest::census).sum()).isEqualTo(210_000);
+    assertThat(store.tables).allMatch(table -> census(table) == keysIn(table));
+  }
+
+  @Test
+  void writesThatOutrunTheCopyAreTurnedAwayUntilItHasCaughtUp() {
+    var store = new SimulatedStore(1, Map.of(), SETTINGS);
+    IntStream.range(0, 200).forEach(it -> store.run(new Op.Set(key(it), MEBIBYTE)));
+    write(store, 8_000, 1_000, it -> new Op.Set(key(it), MEBIBYTE));
+
+    System.out.println("HEAVY " + store.longestWaitMicros + " " + store.splitMicros + " " + store.otherReplies.size());
+    assertThat(store.splitMicros).isBetween(1L, 7_000_000L);
+    assertThat(store.otherReplies).anyMatch(Shard.Overloaded.class::isInstance);
+    assertThat(store.tables.getFirst().mostBytesInAnswer).isLessThan(2L << 20);
+  }
+
+  @Test
+  void aChildThatFallsSilentHoldsItsParentUpOnlyBriefly() {
+    var store = new SimulatedStore(1, Map.of(), SETTINGS);
+    IntStream.range(0, 200).forEach(it -> store.run(new Op.Set(key(it), MEBIBYTE)));
+    store.simulation.after(200_000, () -> store.tables.getLast().stalled = true);
+    int answered = write(store, 1_000, 200, it -> new Op.Set(key(it), MEBIBYTE));
+
+    assertThat(store.simulation.marked("gave up a copy")).isOne();
+    assertThat(answered).isGreaterThan(850);
+  }
+
+  /** Writes at a steady rate, and splits the shard meanwhile. Returns how many were committed. */
+  private static int write(SimulatedStore store, int count, int perSecond, IntFunction<Op> op) {
+    var votes = new ArrayList<Vote>();
+    for (int number = 0; number < count; number++) {
+      List<Part> parts = List.of(Part.of(op.apply(number)));
+      store.simulation.after(
+          number * 1_000_000L / perSecond, () -> store.transact(parts, votes::addAll));
+    }
+    store.simulation.after(100_000, () -> store.split(MIDDLE));
+    store.simulation.runFor(Duration.ofSeconds(count / perSecond + 1));
+    return (int) votes.stream().filter(Vote.Yes.class::isInstance).count();
+  }
+
+  private static long census(SteadyTable table) {
+    return ((Stored.Census) table.rows.get(RowKeys.CENSUS)).keys();
+  }
+
+  private static long keysIn(SteadyTable table) {
+    return table.rows.values().stream().filter(Stored.Data.class::isInstance).count();
+  }
+
+  private static Bytes key(int number) {
+    return Bytes.of("key" + number);
+  }
+}
