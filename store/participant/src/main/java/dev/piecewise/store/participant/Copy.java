@@ -12,7 +12,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again.
@@ -28,17 +28,17 @@ final class Copy {
   /** The ranges, or parts of them, that have not been read. */
   private final Deque<RowKeys.Range> unread;
 
-  /** The last change to each row since the lap began. {@link #isBehind} keeps it short. */
-  private final Map<Bytes, Disk.Change> backlog = new LinkedHashMap<>();
-
-  /** What is being sent: one page, and the changes that came before it. */
-  private final Deque<Disk.Change> lap = new ArrayDeque<>();
+  /**
+   * The last change to each row that has been read, until it is sent. A row that is unread needs
+   * none, since its page will show it. {@link #isBehind} keeps this short.
+   */
+  private final SequencedMap<Bytes, Disk.Change> backlog = new LinkedHashMap<>();
 
   /** The keys that come or go in writes that the table has yet to acknowledge. */
   private final Deque<Turnover> turnover = new ArrayDeque<>();
 
   private long backlogBytes;
-  private int lapsSinceRead;
+  private int chases;
 
   /** How many of the rows that have been read are now keys with values. */
   private long keys;
@@ -59,18 +59,14 @@ final class Copy {
     return unread.isEmpty();
   }
 
-  boolean hasParcel() {
-    return !lap.isEmpty();
-  }
-
   /** Whether new writes have to wait, or the copy would never catch up with them. */
   boolean isBehind() {
-    return backlogBytes > limits.backlogBytes() || lapsSinceRead > limits.laps();
+    return backlogBytes > limits.backlogBytes() || chases > limits.chases();
   }
 
   /** Whether the rest would fit one parcel, along with so many bytes of uncommitted writes. */
   boolean isNearlyDone(long uncommittedBytes) {
-    return isRead() && !hasParcel() && backlogBytes + uncommittedBytes <= limits.parcelBytes();
+    return isRead() && backlogBytes + uncommittedBytes <= limits.parcelBytes();
   }
 
   Table.Scan nextPage(long reign) {
@@ -84,11 +80,12 @@ final class Copy {
         limits.parcelBytes());
   }
 
-  void read(List<Disk.Row> page) {
-    beginLap();
+  /** The parcel for a page. Changes get no more of it than the page, so they cannot starve it. */
+  List<Disk.Change> parcelWith(List<Disk.Row> page) {
+    List<Disk.Change> changes = takeChanges();
     long bytes = 0;
     for (Disk.Row row : page) {
-      lap.add(new Disk.Put(row.key(), row.value()));
+      changes.add(new Disk.Put(row.key(), row.value()));
       bytes += Sizes.of(row.key(), row.value());
       keys += row.value() instanceof Stored.Data(Cell cell) && cell.isPresent() ? 1 : 0;
     }
@@ -96,21 +93,13 @@ final class Copy {
     if (page.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
       unread.addFirst(new RowKeys.Range(RowKeys.after(page.getLast().key()), range.to()));
     }
-  }
-
-  /** Once all is read, a lap has only the changes that came during the last. */
-  void catchUp() {
-    lapsSinceRead = Math.min(lapsSinceRead, limits.laps()) + 1;
-    beginLap();
-  }
-
-  List<Disk.Change> takeParcel() {
-    var changes = new ArrayList<Disk.Change>();
-    for (long bytes = 0; hasParcel() && bytes < limits.parcelBytes(); ) {
-      changes.add(lap.removeFirst());
-      bytes += Sizes.of(changes.getLast());
-    }
     return changes;
+  }
+
+  /** A parcel for when all is read. It is empty if only uncommitted writes stand in the way. */
+  List<Disk.Change> chase() {
+    chases = Math.min(chases, limits.chases()) + 1;
+    return takeChanges();
   }
 
   /** Notes that a write will give a key a value (1) or take it away (-1). */
@@ -125,7 +114,7 @@ final class Copy {
     changes.forEach(this::follow);
     while (!turnover.isEmpty() && turnover.getFirst().write() <= write) {
       Turnover key = turnover.removeFirst();
-      keys += isRead() || key.row().compareTo(unread.getFirst().from()) < 0 ? key.delta() : 0;
+      keys += hasRead(key.row()) ? key.delta() : 0;
     }
   }
 
@@ -137,16 +126,25 @@ final class Copy {
 
   private void follow(Disk.Change change) {
     Bytes row = RowKeys.of(change);
-    if (covers(row)) {
+    // A range is filed under its end, but its beginning may have been read.
+    if (covers(row) && (hasRead(row) || change instanceof Disk.DeleteRange)) {
       Disk.Change replaced = backlog.put(row, change);
       backlogBytes += Sizes.of(change) - (replaced == null ? 0 : Sizes.of(replaced));
     }
   }
 
-  private void beginLap() {
-    lap.addAll(backlog.values());
-    backlog.clear();
-    backlogBytes = 0;
+  private List<Disk.Change> takeChanges() {
+    var changes = new ArrayList<Disk.Change>();
+    long left = backlogBytes - limits.parcelBytes();
+    while (!backlog.isEmpty() && backlogBytes > left) {
+      changes.add(backlog.pollFirstEntry().getValue());
+      backlogBytes -= Sizes.of(changes.getLast());
+    }
+    return changes;
+  }
+
+  private boolean hasRead(Bytes row) {
+    return isRead() || row.compareTo(unread.getFirst().from()) < 0;
   }
 
   private boolean covers(Bytes row) {

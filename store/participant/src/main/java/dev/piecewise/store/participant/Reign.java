@@ -171,7 +171,7 @@ final class Reign {
       case BODIES -> desk.bodies.fetched(rows, context).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
-      case COPY -> splitting.scanned(rows);
+      case COPY -> splitting.scanned(rows, context);
     }
     moveOn(context);
   }

@@ -55,9 +55,9 @@ public record Settings(
    * The pace of the copy that a split begins with.
    *
    * @param pageRows the most rows that are read at once
-   * @param parcelBytes about the most that is read or sent at once, or left for the hand-over
+   * @param parcelBytes about the most that a parcel takes of rows, and of changes
    * @param backlogBytes how far changes may run ahead of the copy before writes are turned away
-   * @param laps how often it chases the last changes before writes are turned away
+   * @param chases how often it may go after the last changes before writes are turned away
    * @param pause between a page's receipt and the reading of the next
    * @param patience until a parcel is sent again, and to all the child's replicas
    */
@@ -65,7 +65,7 @@ public record Settings(
       int pageRows,
       int parcelBytes,
       long backlogBytes,
-      int laps,
+      int chases,
       Duration pause,
       Duration patience) {}
 

@@ -135,9 +135,9 @@ final class Splitting {
     }
   }
 
-  void scanned(List<Disk.Row> page) {
+  void scanned(List<Disk.Row> page, Context context) {
     if (reading == copy) {
-      copy.read(page);
+      send(copy.parcelWith(page), context);
     }
     reading = null;
   }
@@ -149,13 +149,6 @@ final class Splitting {
     }
     if (copy.isNearlyDone(desk.outbox.heldBytes())) {
       bequeath(context);
-      return;
-    }
-    if (copy.isRead() && !copy.hasParcel()) {
-      copy.catchUp();
-    }
-    if (copy.hasParcel()) {
-      courier.send(copy.takeParcel(), false, context);
     } else if (!copy.isRead()) {
       reading = copy;
       if (limits.pause().isZero()) {
@@ -163,6 +156,8 @@ final class Splitting {
       } else {
         context.setTimer(Reminder.COPY_PAGE, limits.pause());
       }
+    } else {
+      send(copy.chase(), context);
     }
   }
 
@@ -190,6 +185,12 @@ final class Splitting {
     desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
     courier.send(changes, true, context);
     voting.turnAwayStrays(context);
+  }
+
+  private void send(List<Disk.Change> changes, Context context) {
+    if (!changes.isEmpty()) {
+      courier.send(changes, false, context);
+    }
   }
 
   private void stop(Context context) {

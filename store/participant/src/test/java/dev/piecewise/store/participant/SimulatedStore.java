@@ -1,7 +1,5 @@
 package dev.piecewise.store.participant;
 
-import java.util.LinkedHashMap;
-import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
@@ -12,6 +10,7 @@ import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -19,6 +18,7 @@ import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,22 +1,23 @@
 package dev.piecewise.store.participant;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** How long a split holds requests up, and how much it has in hand. The time is virtual. */
 class SplitTest {
@@ -39,7 +40,6 @@ class SplitTest {
     }
     ledger.store.simulation.runFor(Duration.ofSeconds(1));
 
-    System.out.println("HOT " + ledger.waitMillis(0.99) + " " + ledger.waitMillis(0.999)+ " " + ledger.waitMillis(1) + " " + ledger.store.longestWaitMicros);
     assertThat(ledger.store.reports).singleElement().isInstanceOf(Resharding.SplitDone.class);
     assertThat(ledger.waitMillis(1)).isLessThan(250);
     assertThat(ledger.money()).isEqualTo(ledger.openingMoney);
@@ -53,7 +53,6 @@ class SplitTest {
     // Half of these keys are new, so the count has to follow them.
     int answered = write(store, 20_000, 10_000, it -> new Op.Set(key(20 * it), key(it)));
 
-    System.out.println("LARGE " + store.longestWaitMicros + " " + store.splitMicros);
     assertThat(answered).isEqualTo(20_000);
     assertThat(store.reports).singleElement().isInstanceOf(Resharding.SplitDone.class);
     assertThat(store.longestWaitMicros).isLessThan(20_000);
@@ -67,7 +66,6 @@ class SplitTest {
     IntStream.range(0, 200).forEach(it -> store.run(new Op.Set(key(it), MEBIBYTE)));
     write(store, 8_000, 1_000, it -> new Op.Set(key(it), MEBIBYTE));
 
-    System.out.println("HEAVY " + store.longestWaitMicros + " " + store.splitMicros + " " + store.otherReplies.size());
     assertThat(store.splitMicros).isBetween(1L, 7_000_000L);
     assertThat(store.otherReplies).anyMatch(Shard.Overloaded.class::isInstance);
     assertThat(store.tables.getFirst().mostBytesInAnswer).isLessThan(2L << 20);
