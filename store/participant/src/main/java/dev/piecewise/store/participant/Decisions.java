@@ -138,6 +138,15 @@ final class Decisions {
     askFellows(holders.get(ticket.attempt), context);
   }
 
+  /** After a split, a decision goes to one side only. So the other had better find it out. */
+  void hurryStrays(Context context) {
+    for (Holder holder : holders.values()) {
+      if (holder.ticket.slotOutside(desk.estate.slots()).isPresent()) {
+        askFellows(holder, context);
+      }
+    }
+  }
+
   void patrol(Context context) {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {

@@ -45,7 +45,7 @@ final class Reign {
     forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
     voting = new Voting(desk, decisions, forgetting, settings.patience());
     surveys = new Surveys(desk, decisions, pageRows);
-    splitting = new Splitting(desk, voting, settings.copying());
+    splitting = new Splitting(desk, voting, decisions, settings.copying());
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     aging = settings.retention().map(it -> new Aging(desk, it, pageRows));

@@ -27,6 +27,7 @@ import java.util.List;
 final class Splitting {
   private final Desk desk;
   private final Voting voting;
+  private final Decisions decisions;
   private final Settings.Copying limits;
 
   /** Null unless a copy or a bequest is on its way. */
@@ -44,9 +45,10 @@ final class Splitting {
   /** Who last asked for this split, if anyone has asked this leader. */
   private Ref<Resharding.Report> director;
 
-  Splitting(Desk desk, Voting voting, Settings.Copying limits) {
+  Splitting(Desk desk, Voting voting, Decisions decisions, Settings.Copying limits) {
     this.desk = desk;
     this.voting = voting;
+    this.decisions = decisions;
     this.limits = limits;
   }
 
@@ -185,6 +187,7 @@ final class Splitting {
     desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
     courier.send(changes, true, context);
     voting.turnAwayStrays(context);
+    decisions.hurryStrays(context);
   }
 
   private void send(List<Disk.Change> changes, Context context) {

@@ -90,6 +90,7 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging, Descent 
             .invariant("each slot has one owner", estates::oneOwnerEach)
             .invariant("nothing is left behind", estates::nothingIsLeftBehind)
             .invariant("each shard knows how many keys it has", estates::keysAreCounted)
+            .invariant("a split that is off stays off", estates::noChildOwnsWhatWasCalledOff)
             .invariant("no late order undoes a move", descent::noMoveIsUndone);
   }
 

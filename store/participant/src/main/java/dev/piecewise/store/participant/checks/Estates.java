@@ -4,7 +4,9 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
@@ -41,6 +43,16 @@ record Estates(ShardMap founding) {
     return view.all(TableModel.class).stream()
         .filter(table -> slotsOf(table).isPresent() && rowOf(table, Stored.Bequest.class).isEmpty())
         .allMatch(table -> table.committed().rows().stream().allMatch(row -> belongs(row, table)));
+  }
+
+  /** The directory erases such a child. */
+  boolean noChildOwnsWhatWasCalledOff(View view) {
+    List<String> erased =
+        view.only(AnyDirector.class).answeredWith(Resharding.SplitOff.class).stream()
+            .map(change -> ((AnyDirector.Split) change).child().name())
+            .toList();
+    return view.all(TableModel.class).stream()
+        .noneMatch(table -> erased.contains(table.name()) && slotsOf(table).isPresent());
   }
 
   boolean keysAreCounted(View view) {

@@ -17,6 +17,7 @@ import java.util.List;
  */
 final class SplitChecks {
   private static final Habits ONCE = new Habits(1, false, false, Integer.MAX_VALUE);
+  private static final Habits PATIENT = new Habits(2, false, false, 2);
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
   private static final Habits MEASURED = new Habits(2, false, true, 2);
@@ -35,7 +36,19 @@ final class SplitChecks {
 
   static List<Check> all() {
     return List.of(
-        straddling(), crashing(), bank(), ids(), surveys(), largeValues(), calledOff(), progress());
+        straddling(),
+        crashing(),
+        bank(),
+        longLived(),
+        largeValues(),
+        calledOff(),
+        refinement("ids", Workloads.SPLIT_IDS, 40),
+        refinement("ids-at-length", Workloads.SPLIT_IDS, 400).onRequest(),
+        surveys(),
+        refinement("surveys-at-length", Workloads.SPLIT_SURVEYS, 200).onRequest(),
+        orders(),
+        aging().onRequest(),
+        progress());
   }
 
   /** Every moment at which the slots can be given up, in the life of an attempt on both sides. */
@@ -70,12 +83,43 @@ final class SplitChecks {
         .search(Search.deep(STORMY, 1_000, 1_500));
   }
 
-  private static Check ids() {
-    return refinement("ids", Cluster.of(TIGHT, 2, 1), Workloads.SPLIT_IDS);
+  private static Check longLived() {
+    return Cluster.of(TIGHT, 2, 1)
+        .agingUpTo(Integer.MAX_VALUE)
+        .splitting(INSISTS, 1, Workloads.SECOND_CUT)
+        .allReal("participant.split.long-lived", Workloads.LONG_LIVED, ERRATIC)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .reachesMark("finished a split", "forgot an id", "forgot a deleted key")
+        .search(Search.deep(STORMY, 500, 800));
   }
 
+  private static Check aging() {
+    int last = 3;
+    return Cluster.of(PLAIN, 1, 1)
+        .agingUpTo(last + 1)
+        .splitting(INSISTS, 1, Workloads.SECOND_CUT)
+        .refinementBesideReal("participant.split.aging", Workloads.LONG_LIVED, MEASURED)
+        .onlyWhile("generation <= " + last, view -> Books.generation(view) <= last)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .reachesMark("finished a split", "forgot an id")
+        .search(Search.deep(STORMY, 300, 400));
+  }
+
+  /** Few timers, since each may set the shards talking, and the model has to follow all of it. */
   private static Check surveys() {
-    return refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SPLIT_SURVEYS);
+    return Cluster.of(PLAIN, 1, 1)
+        .splitting(INSISTS, 1, Workloads.CUT)
+        .refinementBesideReal("participant.split.surveys", Workloads.SPLIT_SURVEYS, PATIENT)
+        .reachesMark("finished a split")
+        .search(Search.deep(CALM.timers(1), 100, 200));
+  }
+
+  private static Check orders() {
+    return Cluster.of(PLAIN, 2)
+        .splitting(WAVERS, 1, Workloads.CUT)
+        .refinement("participant.split.orders", List.of(), ONCE)
+        .reachesMark("called a split off", "finished a split")
+        .search(Search.deep(STORMY, 200, 200));
   }
 
   private static Check largeValues() {
@@ -91,9 +135,9 @@ final class SplitChecks {
     return Cluster.of(PLAIN, 2)
         .splitting(WAVERS, 2, Workloads.SECOND_CUT, Workloads.CUT)
         .moving()
-        .refinement("participant.split.called-off", Workloads.WRITE_AND_READ, THOROUGH)
+        .allReal("participant.split.called-off", Workloads.WRITE_AND_READ, THOROUGH)
         .reachesMark("called a split off", "finished a split", "moved")
-        .search(Search.deep(STORMY, 60, 400));
+        .search(Search.deep(STORMY, 1_000, 400));
   }
 
   private static Check progress() {
@@ -107,12 +151,12 @@ final class SplitChecks {
         .search(Search.deep(STORMY, 200, 400));
   }
 
-  private static Check refinement(String name, Cluster cluster, List<Errand> errands) {
-    return cluster
+  private static Check refinement(String name, List<Errand> errands, int runs) {
+    return Cluster.of(TIGHT, 2, 1)
         .splitting(INSISTS, 1, Workloads.CUT, Workloads.SECOND_CUT)
         .refinementBesideReal("participant.split." + name, errands, MEASURED)
         .reaches("two splits", SplitChecks::splitTwice)
-        .search(Search.deep(STORMY, 40, 600));
+        .search(Search.deep(STORMY, runs, 600));
   }
 
   private static boolean splitTwice(View view) {
