@@ -73,7 +73,7 @@ public final class Piecewise {
                 verb.usage(verb.getErr());
                 return Exit.BAD_INPUT;
               }
-              return end(verb, Exit.BAD_INPUT, mistake.getMessage() + " (see --help).");
+              return end(verb, Exit.BAD_INPUT, inPlainWords(mistake.getMessage()) + " (see --help).");
             })
         .setExecutionExceptionHandler(
             (failure, verb, _) ->
@@ -84,6 +84,13 @@ public final class Piecewise {
                   case IOException _ -> end(verb, Exit.FAILED, failure + ".");
                   default -> throw failure;
                 });
+  }
+
+  /** For two ways of saying one thing, picocli prints its whole grammar, twice. */
+  private static String inPlainWords(String complaint) {
+    return complaint.contains("expected only one match")
+        ? "some of these flags are mutually exclusive"
+        : complaint.replaceFirst("^Error: ", "");
   }
 
   private static int end(CommandLine verb, int code, String sentence) {

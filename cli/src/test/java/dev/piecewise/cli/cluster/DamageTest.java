@@ -2,7 +2,9 @@ package dev.piecewise.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
 import dev.piecewise.runtime.Remains;
 import java.io.IOException;
@@ -87,6 +89,40 @@ class DamageTest {
     }
   }
 
+  /** Nodes 0 and 1 acknowledge what node 2 has not seen, and then both lose their logs. */
+  @Test
+  void twoDamagedLogsStopTheirShardsAndAreKeptForTheOperator() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      cluster.kill(2);
+      try (var client = cluster.connect(0)) {
+        cluster.await("two serve", status -> status.count(Health.DEGRADED) == 1);
+        assertThat(client.call("SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
+      }
+      cluster.killAll();
+      for (int node : List.of(0, 1)) {
+        flipAll(cluster.data(node), ".log");
+        cluster.start(node);
+      }
+      cluster.start(2);
+
+      cluster.await("it is noticed", _ -> cluster.marks("too many logs lost", 2) > 3);
+      try (var client = cluster.connect(2)) {
+        assertThat(client.call("GET", "precious")).matches(Reply::asksAgain);
+      }
+      assertThat(cluster.status().count(Health.UNAVAILABLE)).isEqualTo(1);
+
+      cluster.kill(0);
+      Folders.erase(cluster.data(0).resolve("log"));
+      Files.move(cluster.data(0).resolve("log.damaged-1"), cluster.data(0).resolve("log"));
+      flipAll(cluster.data(0), ".log");
+      cluster.start(0);
+      cluster.awaitHealthy();
+      try (var client = cluster.connect(2)) {
+        assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
+      }
+    }
+  }
+
   @Test
   void theOnlyCopyIsLeftAsItIs() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {
@@ -103,7 +139,7 @@ class DamageTest {
       cluster.start(0);
       cluster.awaitHealthy();
       try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "kept").toString()).contains("yes");
+        assertThat(client.call("GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
       }
     }
   }

@@ -119,7 +119,8 @@ public final class Network implements AutoCloseable {
       InetSocketAddress address = settings.address();
       throw new IOException(
           "Cannot listen for peers on %s:%d: %s."
-              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+              .formatted(
+                  address.getHostString(), address.getPort(), Transport.explain(bound.cause())),
           bound.cause());
     }
     loop.scheduleWithFixedDelay(guarded(this::tick), 0, TICK.toNanos(), NANOSECONDS);

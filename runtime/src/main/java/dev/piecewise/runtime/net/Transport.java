@@ -12,6 +12,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.UnresolvedAddressException;
 
 /** Netty's best transport on this system: epoll where there is one, and otherwise NIO. */
 public final class Transport {
@@ -26,6 +27,18 @@ public final class Transport {
 
   public static Class<? extends ServerSocketChannel> serverChannel() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Why an address could not be bound, in the same words on every transport. */
+  public static String explain(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure instanceof UnresolvedAddressException
+        || failure.getCause() instanceof UnresolvedAddressException) {
+      return "the host is unknown";
+    } else if (message.contains("already in use")) {
+      return "the address is in use";
+    }
+    return message.contains("assign requested") ? "it is not an address of this machine" : message;
   }
 
   public static Class<? extends SocketChannel> channel() {

@@ -13,6 +13,21 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
         new Retention(64, 64L << 20, 1L << 30));
   }
 
+  /**
+   * For one of several replicas on a node, all of which may be waiting for the same follower at
+   * once.
+   *
+   * @param nodeBytes the most that they may keep together for followers
+   */
+  public ReplicationSettings sharing(long nodeBytes, int replicas) {
+    long share = nodeBytes / replicas;
+    return with(
+        new Retention(
+            retention.step(),
+            Math.min(retention.bytesForSilent(), share / 4),
+            Math.min(retention.bytesForSlow(), share)));
+  }
+
   public ReplicationSettings with(Timing other) {
     return new ReplicationSettings(other, batching, retention);
   }

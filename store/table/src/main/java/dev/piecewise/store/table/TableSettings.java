@@ -19,6 +19,8 @@ public record TableSettings(
     int chunkBytes,
     Duration chunkTimeout,
     int chunkAttempts) {
+  private static final int NODE_CHUNK_BYTES = 512 << 10;
+  private static final int LEAST_CHUNK_BYTES = 8 << 10;
 
   public static TableSettings production() {
     return savingEvery(20_000);
@@ -28,5 +30,15 @@ public record TableSettings(
   public static TableSettings savingEvery(long commands) {
     return new TableSettings(
         commands, 32 << 20, Duration.ofSeconds(30), 128 << 10, Duration.ofSeconds(1), 5);
+  }
+
+  /**
+   * For one of several replicas on a node, all of which may be copying at once. A client's request
+   * can queue behind a chunk of each, so together they ask for little more than one would.
+   */
+  public TableSettings sharing(int replicas) {
+    int share = Math.clamp(NODE_CHUNK_BYTES / replicas, LEAST_CHUNK_BYTES, chunkBytes);
+    return new TableSettings(
+        saveAfterCommands, saveAfterBytes, saveAfter, share, chunkTimeout, chunkAttempts);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.UncheckedIOException;
 
@@ -32,6 +33,9 @@ public final class Json {
       return value;
     } catch (ValueInstantiationException failure) {
       throw new IllegalArgumentException(inOneLine(failure.getCause().getMessage()), failure);
+    } catch (UnrecognizedPropertyException failure) {
+      throw new IllegalArgumentException(
+          inOneLine("there is no field \"" + failure.getPropertyName() + '"'), failure);
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException(inOneLine(failure.getOriginalMessage()), failure);
     }

@@ -4,6 +4,7 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
@@ -112,7 +113,8 @@ public final class StoreNode implements AutoCloseable {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {
       throw new StartRefused(
-          "Cannot listen for clients on " + address + ": " + failure.getMessage() + ".", failure);
+          "Cannot listen for clients on " + address + ": " + Transport.explain(failure) + ".",
+          failure);
     }
   }
 

@@ -76,11 +76,15 @@ final class Wiring {
   /** {@code network} is told where a node listens. */
   List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network) {
     PlacementSettings placement = config.tuning().placement();
-    var table = TableSettings.savingEvery(config.tuning().saveEvery());
+    int replicas =
+        Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
+    // The shared log's index takes a fraction of the heap for each byte that is kept on disk.
+    var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
+    var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
     var participant =
         dev.piecewise.store.participant.Settings.production(config.tuning().retention());
     return List.of(
-        bind(Replication.INTERFACES, _ -> new Replica(ReplicationSettings.standard()))
+        bind(Replication.INTERFACES, _ -> new Replica(log))
             .storing(Storage.SHARED_LOG)
             .placedWith("shard"),
         bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
