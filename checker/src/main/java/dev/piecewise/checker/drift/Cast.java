@@ -93,10 +93,7 @@ record Cast(
     deeper.subList(from, from + models.size()).clear();
     deeper.addAll(from, Collections.nCopies(added, depths.get(from) + 1));
     List<Class<?>> classes =
-        models.stream()
-            .flatMap(part -> Counterparts.machinesOf(part).stream())
-            .<Class<?>>map(Object::getClass)
-            .toList();
+        models.stream().flatMap(Part::machines).<Class<?>>map(Object::getClass).toList();
     boolean portrayed =
         match.real().composition().watches().stream()
             .anyMatch(watch -> watch.factory().get() instanceof Counterpart.Portrait);

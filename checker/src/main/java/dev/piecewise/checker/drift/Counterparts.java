@@ -41,7 +41,7 @@ final class Counterparts {
                 it -> it.factory() instanceof Part.Sharing(var maker) ? maker : it.factory())
             .toList();
     for (Object model :
-        part.links().isEmpty() ? Lists.concat(makers, machinesOf(part)) : List.of()) {
+        part.links().isEmpty() ? Lists.concat(makers, part.machines().toList()) : List.of()) {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
           Piece real = each.real().apply(model, part.addresses().toList());
@@ -64,12 +64,5 @@ final class Counterparts {
       }
     }
     return Optional.empty();
-  }
-
-  /** A part's machines as they are before their first steps. */
-  static List<Object> machinesOf(Part part) {
-    return part.addresses()
-        .<Object>map(address -> part.binding(address.face()).factory().apply(address))
-        .toList();
   }
 }

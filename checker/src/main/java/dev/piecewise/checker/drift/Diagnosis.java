@@ -12,6 +12,10 @@ import java.util.stream.Stream;
  * @param neighbours if models stood in for neighbours: how the real ones fared
  */
 public record Diagnosis(String blames, Optional<Finding> ownModel, Optional<Finding> neighbours) {
+  public Diagnosis blaming(String piece) {
+    return new Diagnosis(piece, ownModel, neighbours);
+  }
+
   /** A report for people, which is empty if there was nothing to find out. */
   public String report() {
     return Stream.concat(ownModel.stream(), neighbours.stream())

@@ -124,6 +124,14 @@ final class PuttingBack {
               : "there was too little time to steer the real " + change.real() + " along the trace";
       return Finding.undecided(why, original.blames());
     }
+    // The trace of a hang is costly to shorten, so it often keeps steps that it does not need.
+    if (original.kind() == Violation.Kind.PROGRESS && lost.cursor() < script.cues.size()) {
+      return Finding.undecided(
+              "the real %s could not follow this step of the %s, which may not matter to the hang"
+                  .formatted(change.real(), change.model()),
+              original.blames())
+          .adding(describe(source.get()).stripTrailing());
+    }
     String how =
         lost.cursor() == script.cues.size()
             ? "did all that could be seen of the model, and the promise held. The model's last step"

@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +28,10 @@ public final class Fingerprints {
   /** What is known of a suite. */
   public sealed interface Fingerprint {}
 
-  public record Hash(String value) implements Fingerprint {}
+  /**
+   * @param classes a hash for each class outside the checker, with its nested ones
+   */
+  public record Hash(String value, Map<String, String> classes) implements Fingerprint {}
 
   /** Its verdicts cannot be remembered. */
   public record Unknowable(String why) implements Fingerprint {}
@@ -82,7 +87,20 @@ public final class Fingerprints {
         parts.put("class path", wholeClassPath());
       }
     }
-    return new Hash(Hashes.of(parts));
+    var classes = new TreeMap<String, String>();
+    own.forEach(name -> classes.merge(outerOf(name), parts.get(name), (a, b) -> Hashes.of(a + b)));
+    return new Hash(Hashes.of(parts), classes);
+  }
+
+  /** The outer classes that some machines can lead to. */
+  Set<String> usedBy(List<Class<?>> machines) {
+    return reachableFrom(machines.toArray(Class<?>[]::new)).stream()
+        .map(Fingerprints::outerOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static String outerOf(String name) {
+    return name.replaceFirst("\\$.*", "").replace('/', '.');
   }
 
   private SortedSet<String> reachableFrom(Class<?>... roots) {

@@ -30,6 +30,7 @@ public final class Verdicts {
   /** Enough to go back and forth between a few branches. */
   private static final int KEPT_FOR_EACH_CHECK = 16;
 
+  private static final String LAST_PASS = "last-pass";
   private static final String CHECKSUM = "#checksum ";
 
   /** A pass from an earlier run, with what that run reached. */
@@ -78,10 +79,24 @@ public final class Verdicts {
     } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
       write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
     }
+    if (result.verdict().passed()) {
+      var classes = new Properties();
+      classes.putAll(code.classes());
+      write(folderOf(check).resolve(LAST_PASS), classes);
+    }
     List<Path> files = filesOf(check);
     for (Path old : files.subList(0, Math.max(0, files.size() - KEPT_FOR_EACH_CHECK))) {
       Files.deleteIfExists(old);
     }
+  }
+
+  /** The hashes of the classes with which a check last ran and passed. */
+  public Optional<Map<String, String>> lastPass(Check check) {
+    return read(folderOf(check).resolve(LAST_PASS))
+        .map(
+            it ->
+                it.stringPropertyNames().stream()
+                    .collect(Collectors.toMap(name -> name, it::getProperty)));
   }
 
   private static Properties describe(

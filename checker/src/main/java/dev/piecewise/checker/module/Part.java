@@ -75,6 +75,11 @@ public record Part(
         bindings.stream().flatMap(binding -> binding.shared.stream()));
   }
 
+  /** The machine at each of those addresses, as it is before its first step. */
+  public Stream<Object> machines() {
+    return addresses().map(address -> binding(address.face()).factory().apply(address));
+  }
+
   /** Whether an address is at one of this part's own nodes and names, or descends from one. */
   public boolean claims(Ref<?> address) {
     int generated = address.name().indexOf(Ref.GENERATED);

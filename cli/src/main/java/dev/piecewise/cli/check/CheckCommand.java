@@ -161,7 +161,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
     var memory = new Memory(verdicts, selected, this::say);
     List<Result> results = recallOrRun(selected, memory);
-    var diagnoses = new Diagnoses(options());
+    var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
     }

@@ -7,11 +7,13 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.drift.Diagnosis;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.drift.Finding;
+import dev.piecewise.checker.memory.Changes;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Looks into the checks that failed, once their violations have been told. */
@@ -21,8 +23,10 @@ final class Diagnoses {
 
   private final Map<String, Diagnosis> byCheck = new HashMap<>();
   private final Options options;
+  private final Memory memory;
 
-  Diagnoses(Options options) {
+  Diagnoses(Options options, Memory memory) {
+    this.memory = memory;
     this.options = options;
   }
 
@@ -43,12 +47,23 @@ final class Diagnoses {
           Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
       Options within = options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
       Diagnosis diagnosis = drift.diagnose(result, within);
+      Optional<Changes> changes = memory.changesOf(result.check());
+      if (diagnosis.ownModel().isPresent() && changes.filter(Changes::onlyInModel).isPresent()) {
+        diagnosis = diagnosis.blaming(result.check().model().orElseThrow().name());
+      }
+      String told = result.violation().orElseThrow().detail();
+      String findings =
+          diagnosis.ownModel().isEmpty()
+              ? diagnosis.report()
+              : diagnosis
+                  .report()
+                  .replace(told, "What the model allows at the last step is shown above.");
+      String report = (findings + changes.map(it -> "\n" + it.report()).orElse("")).strip();
       byCheck.put(result.check().name(), diagnosis);
-      if (!diagnosis.report().isEmpty()) {
+      if (!report.isEmpty()) {
         say.accept(
             "\ndiagnosis    %s\n%s  blames: %s"
-                .formatted(
-                    result.check().name(), diagnosis.report().indent(2), diagnosis.blames()));
+                .formatted(result.check().name(), report.indent(2), diagnosis.blames()));
       }
     }
   }
@@ -58,6 +73,9 @@ final class Diagnoses {
     Diagnosis diagnosis = byCheck.get(result.check().name());
     if (diagnosis != null) {
       into.put("blames", diagnosis.blames());
+      memory
+          .changesOf(result.check())
+          .ifPresent(it -> it.classes().forEach(into.putArray("changed")::add));
       diagnosis.ownModel().ifPresent(it -> describe(it, into.putObject("own_model")));
       diagnosis.neighbours().ifPresent(it -> describe(it, into.putObject("neighbours")));
     }

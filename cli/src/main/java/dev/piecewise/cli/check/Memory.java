@@ -2,8 +2,10 @@ package dev.piecewise.cli.check;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.memory.Changes;
 import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.memory.Fingerprints;
 import dev.piecewise.checker.memory.Verdicts;
@@ -25,13 +27,14 @@ final class Memory {
   private final Verdicts verdicts;
   private final Consumer<String> say;
   private final Map<Class<? extends Suite>, Fingerprints.Fingerprint> before = new HashMap<>();
+  private final Fingerprints atFirst = Fingerprints.ofThisProcess();
+  private final Map<String, Changes> changes = new HashMap<>();
   private final Set<Reached.Item> reached = new HashSet<>();
 
   Memory(Path folder, List<Catalogue.Entry> selected, Consumer<String> say) {
     verdicts = new Verdicts(folder);
     this.say = say;
-    var fingerprints = Fingerprints.ofThisProcess();
-    selected.forEach(entry -> before.computeIfAbsent(entry.suite(), fingerprints::of));
+    selected.forEach(entry -> before.computeIfAbsent(entry.suite(), atFirst::of));
     before.forEach(
         (suite, fingerprint) -> {
           if (fingerprint instanceof Fingerprints.Unknowable(String why)) {
@@ -74,6 +77,12 @@ final class Memory {
       reached.addAll(items);
       if (after.computeIfAbsent(entry.suite(), fingerprints::of) instanceof Fingerprints.Hash code
           && code.equals(before.get(entry.suite()))) {
+        if (results.get(index).violation().isPresent()) {
+          verdicts
+              .lastPass(entry.check())
+              .flatMap(then -> Changes.between(then, code, entry.check(), atFirst))
+              .ifPresent(found -> changes.put(entry.check().name(), found));
+        }
         try {
           verdicts.learn(results.get(index), code, given, items);
         } catch (IOException e) {
@@ -84,6 +93,11 @@ final class Memory {
     if (failure != null) {
       say.accept("Some verdicts could not be remembered: " + failure);
     }
+  }
+
+  /** For a check that has failed, if it has ever passed here. */
+  Optional<Changes> changesOf(Check check) {
+    return Optional.ofNullable(changes.get(check.name()));
   }
 
   void reportCoverage(List<Catalogue.Entry> selected, ArrayNode into) {

@@ -14,6 +14,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +60,12 @@ class StoreDriftTest {
 
   @Test
   void aTooStrictModelIsShownWhatRealCodeDoes() throws Exception {
+    var unchanged = new Overlay(Files.createDirectory(folder.resolve("nothing")));
+    assertThat(run(unchanged, "check", "table.refines.leaders", "--threads", "4").code).isZero();
+
     Overlay planted = plant("too-strict-table-model");
     JsonNode check = failure(planted, "table.refines.leaders");
+    assertThat(check.get("blames").asText()).isEqualTo("table model");
     assertThat(check.at("/own_model/finding").asText()).isEqualTo("too strict");
     assertThat(check.at("/own_model/text").asText())
         .contains("visible trace", "table model cannot produce", "It allows there");
