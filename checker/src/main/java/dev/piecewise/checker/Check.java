@@ -1,5 +1,6 @@
 package dev.piecewise.checker;
 
+import java.util.OptionalInt;
 import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
@@ -42,6 +43,7 @@ public final class Check implements Cloneable {
   private List<Condition> constraints = List.of();
   private List<Condition> damageGuards = List.of();
   private List<Long> clockReadings = List.of(0L);
+  private OptionalInt patience = OptionalInt.empty();
   private Occasion occasion = Occasion.ALWAYS;
   private Onlooker onlooker = Onlooker.NOBODY;
 
@@ -96,6 +98,15 @@ public final class Check implements Cloneable {
   /** Once faults stop, this comes to hold, from whatever state. */
   public Check finishes(String name, Predicate<View> done) {
     return change(check -> check.finishes = Lists.plus(finishes, new Condition(name, done)));
+  }
+
+  /**
+   * Makes {@link #finishes} a promise with a deadline: once faults stop and timers keep time, the
+   * work is done within so many steps. Without it, work that goes round and round with a rising
+   * counter cannot be told from a long wait. Give it many times the steps that good code needs.
+   */
+  public Check patience(int steps) {
+    return change(check -> check.patience = OptionalInt.of(steps));
   }
 
   /** A bound of the check's own: no step is taken from a state where this is false. */
@@ -214,6 +225,10 @@ public final class Check implements Cloneable {
     return finishes;
   }
 
+  public OptionalInt patience() {
+    return patience;
+  }
+
   public List<Condition> constraints() {
     return constraints;
   }
@@ -235,6 +250,7 @@ public final class Check implements Cloneable {
     var text = new StringJoiner(", ").add(bounds.toString());
     constraints.forEach(each -> text.add("while " + each.name()));
     damageGuards.forEach(each -> text.add("damage only when " + each.name()));
+    patience.ifPresent(steps -> text.add("finishing within " + steps + " steps"));
     if (clockReadings.size() > 1) {
       text.add("clocks read " + clockReadings);
     }

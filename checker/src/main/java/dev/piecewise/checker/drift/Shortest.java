@@ -136,7 +136,7 @@ final class Shortest {
   /** In words. A cut handler and its crash are one step, as they are to the model. */
   private List<String> visibleSteps(List<Step> steps) {
     Wiring wiring = Wiring.of(check);
-    var world = new World(wiring, null, false);
+    var world = new World(wiring, () -> null, false);
     var lines = new ArrayList<String>();
     var events = new ArrayList<Sighting>();
     for (Step step : steps) {

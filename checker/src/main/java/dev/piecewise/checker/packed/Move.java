@@ -25,6 +25,10 @@ public final class Move {
     return input;
   }
 
+  public boolean hasCrash() {
+    return crash != null;
+  }
+
   public List<Sighting> sightings() {
     return observation.sightings;
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.packed;
 
+import java.util.ArrayList;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
@@ -89,6 +90,31 @@ public final class Successors {
     }
     move.begin(null, false, List.of());
     crashes.ofAnyNode(from);
+  }
+
+  /** The steps of a state's machines that need no message, or null if any message is in flight. */
+  public List<Input> onlyOwn(State from) {
+    var inputs = new ArrayList<Input>();
+    for (int slot = 0; slot < from.slotCount; slot++) {
+      for (LocalState.Own own : catalog.localState(slot, from.slot(slot)).own()) {
+        inputs.add(own.input);
+      }
+    }
+    return from.letterCount == 0 ? inputs : null;
+  }
+
+  /** Offers the states after just one of {@link #onlyOwn}. */
+  public void takeOwn(State from, int index, Sink sink) {
+    begin(from, sink);
+    int left = index;
+    for (int slot = 0; left >= 0; slot++) {
+      LocalState local = view.localState(slot);
+      LocalState.Own[] own = local.own();
+      if (left < own.length && permits(own[left], false)) {
+        take(own[left].input, local.on(own[left]), KEEP, own[left].cost);
+      }
+      left -= own.length;
+    }
   }
 
   /** Offers the states after a model that runs alone is sent a message. */

@@ -33,9 +33,6 @@ public final class Acceptor {
   private static final int BYTES_PER_CANDIDATE = 40;
   private static final int BYTES_PER_STEP = 400;
 
-  /** One way to explain a run. */
-  private record Candidate(Node state, Renaming renaming) {}
-
   private final Wiring real;
   private final Wiring model;
   private final Allowance allowance;
@@ -60,6 +57,11 @@ public final class Acceptor {
     return start;
   }
 
+  /** Goes on from one of this automaton's states with one explanation at a time. */
+  public Explanation witness(Explanation from) {
+    return new Witness(this, states.hunches, from, ((Candidates) from).all);
+  }
+
   /** Roughly how much memory has been built up. */
   public long estimatedBytes() {
     return bytes.sum() + (long) BYTES_PER_MODEL_STATE * states.count();
@@ -75,12 +77,7 @@ public final class Acceptor {
 
     @Override
     public Explanation after(List<Sighting> step) {
-      var visible = new ArrayList<Sighting>(step.size());
-      for (Sighting sighting : step) {
-        if (sighting.isSeenBy(Sighting.REFINEMENT)) {
-          visible.add(sighting);
-        }
-      }
+      List<Sighting> visible = RealStep.visiblePart(step);
       Candidates result = visible.isEmpty() ? this : next.get(visible);
       if (result == null) {
         result = intern(follow(all, visible));
@@ -103,29 +100,15 @@ public final class Acceptor {
 
   /** Matches one real step with any number of whole model steps. */
   private Set<Candidate> follow(Set<Candidate> before, List<Sighting> step) {
-    List<List<String>> names = step.stream().map(each -> Renaming.namesIn(each.event())).toList();
-    Input.CrashNode crash =
-        step.getLast().event() instanceof Event.Crashed crashed
-            ? new Input.CrashNode(crashed.node(), crashed.crash())
-            : null;
+    var shown = new RealStep(step);
     // The candidates that have explained the first so many events.
     var explained = new ArrayList<Set<Candidate>>(List.of(before));
     step.forEach(_ -> explained.add(new HashSet<>()));
     int furthest = 0;
     for (int at = 0; at < step.size(); at++) {
-      Event event = step.get(at).event();
-      boolean input = step.get(at).inbound() && !(event instanceof Event.Crashed);
       for (Candidate candidate : at == 0 ? before : closed(explained.get(at))) {
         furthest = at;
-        Renaming renaming = input ? candidate.renaming.adopting(names.get(at)) : candidate.renaming;
-        Event given = !input ? null : names.get(at).isEmpty() ? event : renaming.translate(event);
-        for (Transition transition : candidate.state.on(given, crash)) {
-          for (Renaming matched : match(renaming, transition.shown(), step, names, at)) {
-            explained
-                .get(at + transition.shown().size())
-                .add(new Candidate(transition.target(), matched));
-          }
-        }
+        shown.follow(candidate, at, (next, count) -> explained.get(count).add(next));
       }
     }
     if (explained.getLast().isEmpty()) {
@@ -134,37 +117,14 @@ public final class Acceptor {
     return closed(explained.getLast());
   }
 
-  private static List<Renaming> match(
-      Renaming renaming,
-      List<Sighting> shown,
-      List<Sighting> step,
-      List<List<String>> names,
-      int from) {
-    if (shown.isEmpty() || from + shown.size() > step.size()) {
-      return List.of();
-    }
-    List<Renaming> ways = List.of(renaming);
-    for (int at = from; at < from + shown.size() && !ways.isEmpty(); at++) {
-      Sighting modelled = shown.get(at - from);
-      var longer = new ArrayList<Renaming>(1);
-      if (modelled.inbound() == step.get(at).inbound()) {
-        for (Renaming way : ways) {
-          longer.addAll(way.matching(step.get(at).event(), names.get(at), modelled.event()));
-        }
-      }
-      ways = longer;
-    }
-    return ways;
-  }
-
   /** Adds all that hidden steps lead to. */
   private Set<Candidate> closed(Set<Candidate> candidates) {
     var waiting = new ArrayDeque<>(candidates);
     while (!waiting.isEmpty()) {
       allowance.requireTimeNowAndThen(candidates.size() - waiting.size());
       Candidate candidate = waiting.remove();
-      for (Node next : candidate.state.hidden()) {
-        var further = new Candidate(next, candidate.renaming);
+      for (Node next : candidate.state().hidden()) {
+        var further = new Candidate(next, candidate.renaming());
         if (candidates.add(further)) {
           waiting.add(further);
         }
@@ -189,7 +149,7 @@ public final class Acceptor {
             : null;
     List<String> allowed =
         candidates.stream()
-            .flatMap(candidate -> candidate.state.on(input, null).stream())
+            .flatMap(candidate -> candidate.state().on(input, null).stream())
             .filter(transition -> !transition.shown().isEmpty())
             .map(transition -> "\n  " + Sighting.describe(transition.shown()))
             .distinct()

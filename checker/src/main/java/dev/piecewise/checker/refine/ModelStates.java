@@ -1,5 +1,8 @@
 package dev.piecewise.checker.refine;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import dev.piecewise.checker.packed.Move;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.packed.Catalog;
 import dev.piecewise.checker.packed.Rules;
@@ -25,6 +28,7 @@ final class ModelStates {
 
   private static final Stimulus NOTHING = new Stimulus(null, null);
 
+  final Hunches hunches = new Hunches();
   private final Catalog catalog;
   private final Rules rules;
   private final Map<Bytes, Node> nodes = new ConcurrentHashMap<>();
@@ -46,14 +50,64 @@ final class ModelStates {
     return nodes.computeIfAbsent(state.toBytes(), Node::new);
   }
 
+  /** One of the steps that a state offers. It is run only if somebody asks what it does. */
+  final class Option {
+    final Input input;
+    final Hunches.Habit habit;
+    private final Node from;
+    private final int index;
+    private volatile List<Transition> transitions;
+
+    private Option(Node from, int index, Input input) {
+      this.from = from;
+      this.index = index;
+      this.input = input;
+      habit = hunches.habitOf(input);
+    }
+
+    List<Transition> transitions() {
+      if (transitions == null) {
+        var found = new ArrayList<Transition>(1);
+        var successors = new Successors(catalog, rules);
+        successors.takeOwn(
+            State.of(from.state), index, next -> found.add(transition(successors.move, next)));
+        transitions = found;
+      }
+      return transitions;
+    }
+  }
+
+  private Transition transition(Move move, State next) {
+    if (move.input() != null && !move.hasCrash()) {
+      hunches.habitOf(move.input()).learn(move.sightings());
+    }
+    return new Transition(move.sightings(), node(next));
+  }
+
   /** One state. There is one object for each, so identity is equality. */
   final class Node {
     private final Bytes state;
     private final Map<Stimulus, List<Transition>> transitions = new ConcurrentHashMap<>(2);
     private volatile List<Node> hidden;
+    private volatile List<Option> options;
 
     private Node(Bytes state) {
       this.state = state;
+    }
+
+    /** Its own steps, or null if it could also deliver a hidden message. */
+    List<Option> options() {
+      if (options == null) {
+        List<Input> inputs = new Successors(catalog, rules).onlyOwn(State.of(state));
+        if (inputs == null) {
+          return null;
+        }
+        options =
+            IntStream.range(0, inputs.size())
+                .mapToObj(index -> new Option(this, index, inputs.get(index)))
+                .toList();
+      }
+      return options;
     }
 
     /** The states one invisible step on. */
@@ -88,7 +142,7 @@ final class ModelStates {
       var found = new LinkedHashSet<Transition>();
       var successors = new Successors(catalog, rules);
       Successors.Sink sink =
-          next -> found.add(new Transition(successors.move.sightings(), node(next)));
+          next -> found.add(transition(successors.move, next));
       successors.crashOnly(stimulus.crash);
       switch (stimulus.input) {
         case Event.Delivered delivered -> successors.receive(State.of(state), delivered, sink);

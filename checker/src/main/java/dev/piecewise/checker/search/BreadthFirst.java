@@ -69,7 +69,7 @@ final class BreadthFirst {
   void run(List<History> from) {
     var writer = new StateWriter(seen);
     for (History history : from) {
-      State start = catalog.pack(session.resume(history, 0, true), true);
+      State start = catalog.pack(session.resume(history, 0, true, false), true);
       starts.putIfAbsent(start.toBytes(), history);
       writer.add(start);
     }

@@ -3,44 +3,98 @@ package dev.piecewise.checker.search;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.Reaction;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Lets a world run on without faults, to see its work finish. */
+/**
+ * Lets a world run on without faults, to see its work finish. If the check states its patience,
+ * timers fire in the order of their deadlines. In any order they would cause elections that a real
+ * system never holds, and that cure a stall which a real system would keep.
+ */
 final class CalmWalk {
   static final int MOST_STEPS = 10_000;
 
   /** The chance that a timer fires although something else could happen. */
   static final double HASTE = 0.02;
 
-  private CalmWalk() {}
+  /** Real timers are a little late, which keeps two with one period from marching in step. */
+  private static final double LATENESS = 0.1;
+
+  private final World world;
+  private final SplittableRandom random;
+  private final boolean punctual;
+  private final List<Ready> ready = new ArrayList<>();
+  private final Map<Reaction.Timer, Double> deadlines = new IdentityHashMap<>();
+  private double now;
+
+  CalmWalk(World world, SplittableRandom random) {
+    this.world = world;
+    this.random = random;
+    punctual = world.wiring().check.patience().isPresent();
+  }
 
   /** Returns the conditions that did not come true within some steps. */
-  static List<Condition> unfinished(
-      World world, List<Condition> conditions, int steps, SplittableRandom random) {
+  List<Condition> unfinished(List<Condition> conditions, int steps) {
     var unfinished = new ArrayList<>(conditions);
-    var ready = new ArrayList<Ready>();
     for (int taken = 0; ; taken++) {
       unfinished.removeIf(condition -> condition.holds(world));
-      if (unfinished.isEmpty() || taken == steps) {
+      Ready next = unfinished.isEmpty() || taken == steps ? null : next();
+      if (next == null) {
         return unfinished;
       }
-      world.ready(ready);
-      ready.removeIf(each -> each.input.calm() == Input.Calm.NEVER);
-      if (ready.stream().anyMatch(each -> each.input.calm() == Input.Calm.AT_ONCE)) {
-        ready.removeIf(each -> each.input.calm() == Input.Calm.WHEN_IDLE);
-      } else if (random.nextDouble() > HASTE
-          && !ready.stream().allMatch(each -> each.input instanceof Input.Remind)) {
-        ready.removeIf(each -> each.input instanceof Input.Remind);
+      world.take(next.input, Choices.random(random), Step.WHOLE);
+      if (punctual) {
+        world.lastReaction().timers.forEach(timer -> deadlines.put(timer, now + delayOf(timer)));
       }
-      if (ready.isEmpty()) {
-        return unfinished;
-      }
-      world.take(ready.get(random.nextInt(ready.size())).input, Choices.random(random), Step.WHOLE);
     }
+  }
+
+  private Ready next() {
+    world.ready(ready);
+    ready.removeIf(each -> each.input.calm() == Input.Calm.NEVER);
+    int atOnce = 0;
+    int timers = 0;
+    for (Ready each : ready) {
+      atOnce += each.input.calm() == Input.Calm.AT_ONCE ? 1 : 0;
+      timers += each.input instanceof Input.Remind ? 1 : 0;
+    }
+    if (atOnce > 0) {
+      ready.removeIf(each -> each.input.calm() == Input.Calm.WHEN_IDLE);
+    } else if (timers < ready.size() && (timers == 0 || random.nextDouble() > HASTE)) {
+      ready.removeIf(each -> each.input instanceof Input.Remind);
+    } else if (punctual) {
+      return firstDue();
+    }
+    return ready.isEmpty() ? null : ready.get(random.nextInt(ready.size()));
+  }
+
+  private Ready firstDue() {
+    Ready first = null;
+    double earliest = Double.MAX_VALUE;
+    for (Ready each : ready) {
+      if (each.input instanceof Input.Remind) {
+        // A timer from before the walk has run for an unknown part of its time.
+        double deadline =
+            deadlines.computeIfAbsent(
+                world.timerOf(each), timer -> random.nextDouble() * delayOf(timer));
+        first = deadline < earliest ? each : first;
+        earliest = Math.min(earliest, deadline);
+      }
+    }
+    now = Math.max(now, earliest);
+    return first;
+  }
+
+  private double delayOf(Reaction.Timer timer) {
+    double earliest = timer.earliest().toMillis();
+    double latest = 1 + timer.latest().toMillis() * (1 + LATENESS);
+    return earliest + random.nextDouble() * (latest - earliest);
   }
 }

@@ -22,6 +22,8 @@ import java.util.StringJoiner;
 
 /** Runs one check, and says honestly how far it got. */
 public final class Checker {
+  private static final int FIRST_ROUND_RUNS = 2_000;
+  private static final int ROUNDS_BEFORE_REPEATING = 7;
   private static final int SCOUTS = 256;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
@@ -68,6 +70,7 @@ public final class Checker {
       if (found.violation.kind() != Violation.Kind.UNREACHED) {
         onViolation.run();
       }
+      if (Boolean.getBoolean("x.bare")) return result(Verdict.VIOLATED, found.violation, null);
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
     } catch (GaveUp gaveUp) {
@@ -92,18 +95,15 @@ public final class Checker {
     if (last.bounds().most(Bounds.Limit.CRASHES) > 0 && session.wiring.crashes.isEmpty()) {
       covered.add("no node can crash");
     }
+    if (last.samples()) {
+      sample();
+      return Verdict.SAMPLED;
+    }
     List<History> starts = List.of(History.EMPTY);
     if (last instanceof Search.Staged staged) {
-      starts = find(staged);
+      starts = find(staged, staged.starts());
       covered.add("from " + starts.size() + " states where " + staged.goal().name());
       last = staged.then();
-    }
-    if (last instanceof Search.Deep deep) {
-      var search = new DeepSearch(session, deep, starts, null, 0);
-      search.run();
-      caveat = search.caveat();
-      covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
-      return Verdict.SAMPLED;
     }
     if (share != null) {
       scout(last.bounds(), starts);
@@ -113,13 +113,56 @@ public final class Checker {
     return last == check.search() ? Verdict.EXHAUSTED : Verdict.SAMPLED;
   }
 
-  private List<History> find(Search.Staged stage) {
+  /**
+   * Makes the declared runs. With a time limit it makes rounds of them instead, each longer than the
+   * last and from new starts, so that neither a short nor a long time hangs on a few lucky states.
+   */
+  private void sample() {
+    Search.Staged staged = check.search() instanceof Search.Staged stage ? stage : null;
+    var deep = (Search.Deep) (staged == null ? check.search() : staged.then());
+    boolean timed = session.allowance.isTimed();
+    int startsUsed = 0;
+    List<History> starts = List.of(History.EMPTY);
+    for (int round = 0; round == 0 || (timed && !session.allowance.isTimeUp()); round++) {
+      if (staged != null) {
+        try {
+          starts = find(staged, timed ? Math.min(staged.starts(), 2 + 2 * round) : staged.starts());
+          startsUsed += starts.size();
+        } catch (Counterexample | GaveUp failure) {
+          if (round == 0 || !isBadLuck(failure)) {
+            throw failure;
+          }
+        }
+      }
+      var search = new DeepSearch(session, deep, starts, null, 0);
+      if (timed) {
+        long each = (long) X.d("round", FIRST_ROUND_RUNS) << round % ROUNDS_BEFORE_REPEATING;
+        search.run(each * options.threads(), each);
+      } else {
+        search.run();
+      }
+    }
+    if (staged != null) {
+      covered.add("from " + startsUsed + " states where " + staged.goal().name());
+    }
+    long cutShort = session.cutShort.sum();
+    caveat = cutShort == 0 ? "" : "; " + cutShort + " ended early, as " + session.whyCutShort;
+    covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
+  }
+
+  /** Whether a search for new starts merely found none, so that the old ones will have to do. */
+  private boolean isBadLuck(RuntimeException failure) {
+    return failure instanceof Counterexample found
+        ? found.violation.kind() == Violation.Kind.UNREACHED
+        : ((GaveUp) failure).steps == null && session.allowance.isTimeUp();
+  }
+
+  private List<History> find(Search.Staged stage, int wanted) {
+    Search.Staged earlier = stage.finder() instanceof Search.Staged staged ? staged : null;
     List<History> starts =
-        stage.finder() instanceof Search.Staged earlier ? find(earlier) : List.of(History.EMPTY);
-    var finder =
-        (Search.Deep)
-            (stage.finder() instanceof Search.Staged earlier ? earlier.then() : stage.finder());
-    var search = new DeepSearch(session, finder, starts, stage.goal(), stage.starts());
+        earlier == null ? List.of(History.EMPTY) : find(earlier, earlier.starts());
+    var finder = (Search.Deep) (earlier == null ? stage.finder() : earlier.then());
+    var search = new DeepSearch(session, finder, starts, stage.goal(), wanted);
     search.run();
     if (search.found().isEmpty()) {
       session.allowance.requireTime();
@@ -135,7 +178,7 @@ public final class Checker {
   private void scout(Bounds bounds, List<History> starts) {
     Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
     var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
-    new DeepSearch(session, scouts, starts, null, 0).run();
+    new DeepSearch(session, scouts, starts, null, 0).run(SCOUTS, SCOUTS);
     hasScouted = true;
   }
 
@@ -207,9 +250,7 @@ public final class Checker {
 
   private Result unreached(List<String> missing) {
     // A search that the clock ended may simply not have got there yet.
-    if (check.search() instanceof Search.Deep deep
-        ? session.schedules.sum() < deep.runs()
-        : check.search().samples() && session.allowance.isTimed()) {
+    if (check.search().samples() && session.allowance.isTimed()) {
       return notYet(missing);
     }
     return result(Verdict.VIOLATED, neverReaches(missing), null);

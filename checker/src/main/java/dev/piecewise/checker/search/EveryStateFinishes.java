@@ -108,7 +108,11 @@ final class EveryStateFinishes {
         totalWeight = 0;
         successors.expand(state, this::consider);
         if (!joined && (totalWeight == 0 || steps.size() == CalmWalk.MOST_STEPS)) {
-          Stuck.requireWayOut(session.wiring, catalog, state, done, this::path, Stuck.MOST_STATES);
+          if (session.check.patience().isPresent()) {
+            Progress.judge(session, path(), done);
+          } else {
+            Stuck.requireWayOut(session.wiring, catalog, state, done, this::path, Stuck.MOST_STATES);
+          }
           break;
         } else if (!joined) {
           state.copyFrom(chosen);

@@ -73,7 +73,7 @@ record Evidence(Violation violation, Path file) {
     try {
       World world = session.newWorld(true);
       Shrinker.follow(world, found.steps, false);
-      judgeEnd(world, found.violation.headline());
+      judgeEnd(session, world, found.violation.headline());
       return null;
     } catch (Counterexample confirmed) {
       return confirmed;
@@ -83,7 +83,7 @@ record Evidence(Violation violation, Path file) {
   }
 
   /** Looks for the violations that belong to a run's last state rather than to its last step. */
-  static void judgeEnd(World world, String headline) {
+  static void judgeEnd(Session session, World world, String headline) {
     Check check = world.wiring().check;
     try {
       Stream.of(check.goals(), check.constraints(), check.damageGuards(), check.finishes())
@@ -95,7 +95,7 @@ record Evidence(Violation violation, Path file) {
     }
     for (Condition done : check.finishes()) {
       if (headline.equals("progress: " + done.name()) || headline.equals("progress: undecided")) {
-        Stuck.requireWayOut(world, done, Stuck.MOST_STATES);
+        Progress.judge(session, world.history().steps(), done);
       }
     }
   }

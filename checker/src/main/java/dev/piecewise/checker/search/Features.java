@@ -1,27 +1,23 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.step.Input;
 
 /** Sorts steps into kinds, in a way that is the same in every JVM. */
 final class Features {
   private Features() {}
 
-  /** The class of a message or reminder, or the first word of a spontaneous step. */
-  static String nameOf(Input input) {
-    return switch (input) {
-      case Input.Deliver deliver -> nameOf(deliver.envelope().message());
-      case Input.Duplicate duplicate -> nameOf(duplicate.envelope().message());
-      case Input.Remind remind -> nameOf(remind.reminder());
-      case Input.Act act ->
-          act.name().indexOf(' ') < 0
-              ? act.name()
-              : act.name().substring(0, act.name().indexOf(' '));
-      default -> input.getClass().getSimpleName();
-    };
+  static int kindOf(Ready step) {
+    if (step.kind == 0) {
+      step.kind = step.input.kind().hashCode();
+    }
+    return step.kind;
   }
 
-  static String nameOf(Object value) {
-    return value instanceof Enum<?> constant ? constant.name() : value.getClass().getSimpleName();
+  /** Whether it is a timer or a spontaneous step. Those are ready again and again. */
+  static boolean isUrge(Ready step) {
+    return step.input instanceof Input.Act
+        || (step.input instanceof Input.Remind remind && remind.urgency() != Input.Urgency.SOON);
   }
 
   static long mix(long hash, long value) {

@@ -25,9 +25,9 @@ final class Priorities implements Scheduler {
   private Object ranking = new Object();
   private int changes;
 
-  Priorities(double crashChance, int steps, SplittableRandom random) {
+  Priorities(Weather weather, int steps, SplittableRandom random) {
     this.random = random;
-    weather = Weather.random(crashChance, random);
+    this.weather = weather;
     changeChance = (1.0 + random.nextInt(MOST_CHANGES)) / (1 + random.nextInt(steps));
   }
 
@@ -72,6 +72,6 @@ final class Priorities implements Scheduler {
   private static long channelOf(Ready step) {
     return Features.mix(
         step.target.address().hashCode(),
-        step.envelope() != null ? step.fromNode : Features.nameOf(step.input).hashCode());
+        step.envelope() != null ? step.fromNode : Features.kindOf(step));
   }
 }

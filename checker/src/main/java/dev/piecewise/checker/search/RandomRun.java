@@ -1,5 +1,7 @@
 package dev.piecewise.checker.search;
 
+import java.util.LinkedHashMap;
+import dev.piecewise.checker.world.Delivered;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Check;
@@ -24,6 +26,12 @@ final class RandomRun {
   private final boolean lossy;
   private final List<Ready> ready = new ArrayList<>();
   private Ready taken;
+  private boolean crashed;
+
+  /** The node that last did anything, which faults are more likely to hit. */
+  private int busyNode = Spell.NO_NODE;
+
+  private boolean crashIsDue;
 
   RandomRun(World world, Scheduler scheduler, Bounds bounds, SplittableRandom random) {
     this.world = world;
@@ -39,9 +47,21 @@ final class RandomRun {
     return taken;
   }
 
+  boolean hasJustCrashed() {
+    return crashed;
+  }
+
+  /** The run begins just after something rare has happened on a node: a good time for trouble. */
+  void pickOn(int node) {
+    busyNode = node;
+    scheduler.notice(node);
+    crashIsDue = random.nextInt(5) == 0;
+  }
+
   /** Takes one step, and returns false if there is none. */
   boolean step() {
     taken = null;
+    crashed = false;
     if (world.firstFalse(check.constraints()) != null
         || world.inFlight() - world.remoteInFlight() > bounds.most(Limit.QUEUED)) {
       return false;
@@ -49,17 +69,21 @@ final class RandomRun {
     if (world.remoteInFlight() > bounds.most(Limit.IN_FLIGHT)) {
       return lossy && loseOne();
     }
+    Scheduler.Weather weather = scheduler.weather();
+    if (lossy && random.nextDouble() < weather.echo()) {
+      echo();
+    }
     world.ready(ready);
     ready.removeIf(
         each ->
             each.input instanceof Input.BackUp
                 ? !affords(Limit.DAMAGED_DISKS)
                 : !affords(each.input.cost()));
-    Scheduler.Weather weather = scheduler.weather();
     Input.CrashNode crash =
-        ready.isEmpty() || random.nextDouble() < weather.crash() ? drawCrash() : null;
+        ready.isEmpty() || crashIsDue || random.nextDouble() < weather.crash() ? drawCrash() : null;
+    crashIsDue = false;
     if (crash != null && (ready.isEmpty() || random.nextDouble() > weather.cut())) {
-      take(crash);
+      crash(crash);
     } else if (ready.isEmpty()) {
       return false;
     } else {
@@ -72,7 +96,7 @@ final class RandomRun {
     Input input = next.input;
     if (lossy && next.isRemoteMessage()) {
       double luck = random.nextDouble();
-      if (luck < weather.loss()) {
+      if (luck < weather.loss() || scheduler.drops(next)) {
         take(new Input.Lose(next.envelope()));
         return;
       } else if (luck < weather.loss() + weather.duplication() && affords(Limit.DUPLICATES)) {
@@ -84,15 +108,57 @@ final class RandomRun {
         Choices.random(random),
         crash == null ? Step.WHOLE : Integer.numberOfTrailingZeros(random.nextInt()));
     if (world.dyingNode().isPresent()) {
-      take(new Input.CrashNode(world.dyingNode().getAsInt(), crash.crash()));
+      crash(new Input.CrashNode(world.dyingNode().getAsInt(), crash.crash()));
     } else {
       taken = next;
+      busyNode = next.input instanceof Input.Act ? busyNode : next.target.address().node();
+      // A crash that found no handler to cut must still come, or quiet runs would have few.
+      crashIsDue = crash != null;
     }
+  }
+
+  /**
+   * Brings back a message that was delivered, and perhaps some that its node got soon after. Each
+   * kind is as likely as any other, however rarely it is sent.
+   */
+  private void echo() {
+    List<Delivered> old = world.delivered();
+    var byKind = new LinkedHashMap<Integer, List<Integer>>();
+    for (int index = 0; index < old.size(); index++) {
+      byKind
+          .computeIfAbsent(Features.kindOf(old.get(index).message()), _ -> new ArrayList<>())
+          .add(index);
+    }
+    if (old.isEmpty()) {
+      return;
+    }
+    int first = anyOf(anyOf(List.copyOf(byKind.values())));
+    int node = old.get(first).message().target.address().node();
+    List<Delivered> burst =
+        old.subList(first, old.size()).stream()
+            .filter(each -> each.message().target.address().node() == node)
+            .limit(1 + Integer.numberOfTrailingZeros(random.nextInt()))
+            .toList();
+    for (Delivered each : burst) {
+      if (affords(Limit.DUPLICATES) && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT)) {
+        world.echo(each);
+      }
+    }
+  }
+
+  private void crash(Input.CrashNode crash) {
+    take(crash);
+    crashed = true;
+    scheduler.notice(crash.node());
+  }
+
+  private <T> T anyOf(List<T> options) {
+    return options.get(random.nextInt(options.size()));
   }
 
   private boolean loseOne() {
     List<Envelope> remote = world.inFlightInOrder().stream().filter(Envelope::isRemote).toList();
-    take(new Input.Lose(remote.get(random.nextInt(remote.size()))));
+    take(new Input.Lose(anyOf(remote)));
     return true;
   }
 
@@ -106,7 +172,10 @@ final class RandomRun {
             .filter(
                 crash -> !world.isGone(crash.node()) && (damage || !crash.crash().damagesDisk()))
             .toList();
-    return possible.isEmpty() ? null : possible.get(random.nextInt(possible.size()));
+    List<Input.CrashNode> aimed = possible.stream().filter(it -> it.node() == busyNode).toList();
+    return possible.isEmpty()
+        ? null
+        : anyOf(aimed.isEmpty() || random.nextBoolean() ? possible : aimed);
   }
 
   private void take(Input fault) {

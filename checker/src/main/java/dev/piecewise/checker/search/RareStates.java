@@ -1,88 +1,76 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.step.Emission;
-import dev.piecewise.checker.step.Reaction;
-import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.world.History;
-import dev.piecewise.checker.world.Ready;
-import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * Remembers how to get to states of kinds that runs seldom reach, so that later runs can begin
- * there. A state's kind is what one machine just did and did before that, with the marks and
- * crashes of the run so far. It needs no help from the user.
+ * there. A bug of many specific steps is then climbed one rare step at a time.
  */
 final class RareStates {
-  private static final int MOST_KINDS = 20_000;
-  private static final int TOURNAMENT = 8;
+  private static final int MOST_KINDS = 30_000;
+  private static final int TOURNAMENT = (int) X.TOUR;
+
+  /** How many visits it counts as to have begun runs from a kind. */
+  private static final int VISITS_PER_RESTART = 3;
+
+  /**
+   * A way to a state.
+   *
+   * @param origin how many of its steps belong to an earlier stage
+   * @param node where its last step happened
+   */
+  record Way(History history, int origin, int node) {}
 
   private static final class Kind {
-    History history;
-    int origin;
+    Way way;
+    double spent = Double.MAX_VALUE;
     int visits;
+    long lastRun = -1;
   }
 
   private final Map<Long, Kind> byHash = new HashMap<>();
   private final List<Kind> kinds = new ArrayList<>();
-  private final IdentityHashMap<Route, Long> lastDeed = new IdentityHashMap<>();
-  private final Set<String> marks = new HashSet<>();
 
-  /** A way to a rare state, and how many of its steps belong to an earlier stage. */
-  record Way(History history, int origin) {}
-
-  /** Begins a run, and returns where from, or null for the beginning. */
-  Way beginRun(SplittableRandom random) {
-    lastDeed.clear();
-    marks.clear();
-    if (kinds.isEmpty() || random.nextInt(TOURNAMENT) == 0) {
-      return null;
-    }
-    Kind rarest =
-        random
-            .ints(TOURNAMENT, 0, kinds.size())
-            .mapToObj(kinds::get)
-            .min(Comparator.comparingInt(kind -> kind.visits))
-            .orElseThrow();
-    rarest.visits++;
-    return new Way(rarest.history, rarest.origin);
+  int size() {
+    return kinds.size();
   }
 
-  void visit(World world, Ready step, int origin) {
-    Reaction reaction = world.lastReaction();
-    if (reaction == null || (reaction.emissions.isEmpty() && reaction.marks.isEmpty())) {
-      return;
+  Way pick(SplittableRandom random) {
+    Kind rarest = kinds.get(random.nextInt(kinds.size()));
+    for (int rival = 1; rival < TOURNAMENT; rival++) {
+      Kind other = kinds.get(random.nextInt(kinds.size()));
+      rarest = other.visits < rarest.visits ? other : rarest;
     }
-    long deed = Features.nameOf(step.input).hashCode();
-    for (Emission emission : reaction.emissions) {
-      deed =
-          Features.mix(
-              deed,
-              emission.envelope() == null
-                  ? 0
-                  : Features.nameOf(emission.envelope().message()).hashCode());
-    }
-    marks.addAll(reaction.marks);
-    long before = Objects.requireNonNullElse(lastDeed.put(step.target.home, deed), 0L);
-    long hash = Features.mix(Features.mix(deed, before), 31L * marks.hashCode() + world.crashes());
+    rarest.visits += VISITS_PER_RESTART;
+    // Another way to it may lead further, so the next one that is not much dearer takes its place.
+    rarest.spent *= 1.5;
+    return rarest.way;
+  }
+
+  /**
+   * Counts a run's visit to a kind of state.
+   *
+   * @param spent how much of the run's steps and budgets the way has used up
+   */
+  void visit(long hash, long run, Way way, double spent) {
     Kind kind = byHash.get(hash);
     if (kind == null && kinds.size() < MOST_KINDS) {
       kind = new Kind();
       byHash.put(hash, kind);
       kinds.add(kind);
     }
-    if (kind != null && (kind.visits++ == 0 || world.history().length() < kind.history.length())) {
-      kind.history = world.history();
-      kind.origin = origin;
+    if (kind != null && kind.lastRun != run) {
+      kind.lastRun = run;
+      kind.visits++;
+      if (spent < kind.spent) {
+        kind.way = way;
+        kind.spent = spent;
+      }
     }
   }
 }

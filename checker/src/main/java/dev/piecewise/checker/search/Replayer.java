@@ -73,7 +73,7 @@ public final class Replayer {
       }
     }
     if (world.dyingNode().isEmpty()) {
-      Evidence.judgeEnd(world, trace.headline());
+      Evidence.judgeEnd(session, world, trace.headline());
     }
     return world;
   }

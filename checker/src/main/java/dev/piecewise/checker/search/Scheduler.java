@@ -1,24 +1,38 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.world.Ready;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** Picks the steps of one run. */
 interface Scheduler {
-  /** How often the network and the nodes fail, as chances for each step. */
-  record Weather(double loss, double duplication, double crash, double cut) {
-    static Weather mild(double crash) {
-      return new Weather(0.02, 0.02, crash, 0.3);
+  /**
+   * How often the network and the nodes fail, as chances for each step.
+   *
+   * @param echo the chance that a copy turns up of a message that was delivered long ago
+   * @param cut the share of crashes that fall inside a handler
+   */
+  record Weather(double loss, double duplication, double echo, double crash, double cut) {
+    /** Spreads the budgets evenly over a run of some steps. */
+    static Weather mild(Bounds bounds, int steps) {
+      return new Weather(0.02, 0.02, 0, pace(bounds, Limit.CRASHES, steps), 0.3);
     }
 
-    static Weather random(double crash, SplittableRandom random) {
-      double[] rates = {0, 0, 0.01, 0.05, 0.2};
+    static Weather random(Bounds bounds, int steps, SplittableRandom random) {
+      double[] rates = {0, 0, 0, 0.01, 0.05, 0.2};
+      boolean echoes = X.ECHO && random.nextInt(3) > 0;
       return new Weather(
           rates[random.nextInt(rates.length)],
-          rates[random.nextInt(rates.length)],
-          crash * Math.pow(2, random.nextInt(-1, 4)),
+          echoes ? 0 : rates[random.nextInt(rates.length)],
+          echoes ? pace(bounds, Limit.DUPLICATES, steps) * Math.pow(2, random.nextInt(-1, 3)) : 0,
+          pace(bounds, Limit.CRASHES, steps) * Math.pow(2, random.nextInt(-1, 3)),
           random.nextDouble());
+    }
+
+    private static double pace(Bounds bounds, Limit limit, int steps) {
+      return Math.min(bounds.most(limit), 1 + steps / 20.0) / steps;
     }
   }
 
@@ -26,4 +40,12 @@ interface Scheduler {
 
   /** One of some steps, of which there is at least one. */
   Ready pick(List<Ready> ready);
+
+  /** Whether a remote message that was picked should be lost, whatever the weather. */
+  default boolean drops(Ready message) {
+    return false;
+  }
+
+  /** Something of note has just happened on a node. */
+  default void notice(int node) {}
 }

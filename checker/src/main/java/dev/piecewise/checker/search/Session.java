@@ -25,6 +25,15 @@ final class Session {
   final Allowance allowance;
   final LongAdder schedules = new LongAdder();
   final LongAdder steps = new LongAdder();
+
+  /** The runs that the model could not follow to their end. */
+  final LongAdder cutShort = new LongAdder();
+
+  volatile String whyCutShort;
+
+  /** How many deep searches have begun, so that each gets other seeds. */
+  int searches;
+
   private volatile Acceptor acceptor;
 
   Session(Check check, Options options, Crew crew, Allowance allowance) {
@@ -38,18 +47,30 @@ final class Session {
   }
 
   World newWorld(boolean audited) {
-    return new World(wiring, acceptor, audited);
+    return newWorld(audited, false);
+  }
+
+  /** A hurried world makes do with one explanation by the model. */
+  World newWorld(boolean audited, boolean hurried) {
+    Acceptor model = acceptor;
+    return new World(
+        wiring,
+        () -> model == null ? null : hurried ? model.witness(model.start()) : model.start(),
+        audited);
   }
 
   /** A world that has taken some steps again. Those of the first {@code free} cost no budget. */
-  World resume(History history, int free, boolean audited) {
-    World world = newWorld(audited);
+  World resume(History history, int free, boolean audited, boolean hurried) {
+    World world = newWorld(audited, hurried);
+    // The run that first took these steps has tested them.
+    world.testInvariantsEvery(Integer.MAX_VALUE);
     for (Step step : history.steps()) {
       world.take(step);
       if (world.history().length() == free) {
         world.refreshBudgets();
       }
     }
+    world.testInvariantsEvery(1);
     return world;
   }
 

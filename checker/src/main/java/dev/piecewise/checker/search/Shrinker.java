@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import java.time.Duration;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Lists;
@@ -20,11 +21,20 @@ final class Shrinker {
    */
   private static final long MOST_STEPS = 3_000_000;
 
+  /** In a search against the clock, a report is wanted more than a short one. */
+  private static final Duration LONGEST_WHEN_TIMED = Duration.ofMillis(1500);
+
   private static final int MOST_STATES_WHEN_STUCK = 5_000;
   private static final int STEPS_TO_SEE_IT_FINISH = 300;
   private static final int STEPS_PER_STUCK_STATE = 20;
 
+  /** A candidate gets less of a check's patience, since the result is judged again in full. */
+  private static final int SHARE_OF_PATIENCE = 8;
+
+  private static final int WALKS = 3;
+
   private final Session session;
+  private final long startNanos = System.nanoTime();
   private final boolean audited;
   private Counterexample best;
   private long work;
@@ -49,13 +59,19 @@ final class Shrinker {
   private void leaveOut(boolean loosely) {
     for (int chunk = Math.max(1, best.steps.size() / 2); chunk >= 1; chunk /= 2) {
       for (int end = best.steps.size();
-          end >= chunk && work < MOST_STEPS;
+          end >= chunk && mayGoOn();
           end = Math.min(end - chunk, best.steps.size())) {
         List<Step> steps = best.steps;
         attempt(
             Lists.concat(steps.subList(0, end - chunk), steps.subList(end, steps.size())), loosely);
       }
     }
+  }
+
+  private boolean mayGoOn() {
+    return work < MOST_STEPS
+        && (session.options.time() == null
+            || System.nanoTime() - startNanos < LONGEST_WHEN_TIMED.toNanos());
   }
 
   private void attempt(List<Step> steps, boolean loosely) {
@@ -84,10 +100,16 @@ final class Shrinker {
             .toList();
     work += STEPS_TO_SEE_IT_FINISH;
     for (Condition done :
-        CalmWalk.unfinished(world, named, STEPS_TO_SEE_IT_FINISH, new SplittableRandom(0))) {
+        new CalmWalk(world, new SplittableRandom(0)).unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
       World again = session.newWorld(false);
       follow(again, steps, loosely);
-      Stuck.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
+      if (session.check.patience().isEmpty()) {
+        Stuck.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
+      } else {
+        int patience = session.check.patience().getAsInt() / SHARE_OF_PATIENCE;
+        work += patience;
+        Progress.requireWithin(again, done, patience, WALKS);
+      }
     }
   }
 
@@ -99,14 +121,14 @@ final class Shrinker {
   static void follow(World world, List<Step> steps, boolean loosely) {
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      List<Input> possible = world.possible();
-      Input input =
-          possible.contains(step.input())
-              ? step.input()
-              : possible.stream()
-                  .filter(each -> loosely && isAlike(each, step.input()))
-                  .findFirst()
-                  .orElse(null);
+      Input input = world.allows(step.input()) ? step.input() : null;
+      if (input == null && loosely && step.input() instanceof Input.Deliver) {
+        input =
+            world.possible().stream()
+                .filter(each -> isAlike(each, step.input()))
+                .findFirst()
+                .orElse(null);
+      }
       if (input != null) {
         boolean crashFollows =
             index + 1 < steps.size() && steps.get(index + 1).input() instanceof Input.CrashNode;

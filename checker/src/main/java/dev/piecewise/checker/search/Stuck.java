@@ -71,7 +71,7 @@ final class Stuck {
         successors.expand(
             state,
             next -> {
-              doings.add(Features.nameOf(successors.move.input()));
+              doings.add(successors.move.input().kind());
               if (seen.add(next.toBytes())) {
                 waiting.add(new Reached(next.toBytes(), reached, successors.move.steps()));
               }

@@ -7,22 +7,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Picks steps at random, by weight. A swarm draws its weights for each run, and now and then draws
- * again which nodes, links and kinds of message are slow: bugs tend to need one thing held back for
- * long, which evenly random runs almost never do.
+ * Picks steps at random, by weight. A swarm draws its weights for each run, and goes through one
+ * {@link Spell} after another: bugs tend to need one thing held back for long, which evenly random
+ * runs almost never do.
  */
 final class Weighted implements Scheduler {
-  private static final double HELD_BACK = 0.002;
-
-  /** Which things are slow for a while. Each share is the chance that any one of them is. */
-  private static final class Spell {
-    long salt;
-    double nodes;
-    double links;
-    double machines;
-    double kinds;
-  }
-
   private final SplittableRandom random;
   private final Weather weather;
   private final double[] byUrgency = {1, 0.05, 0.02, 1, 0.3, 0.05};
@@ -30,27 +19,41 @@ final class Weighted implements Scheduler {
   private double sync = 1;
   private double start = 1;
   private double backUp = 0.05;
+
+  /** How far apart the weights of two kinds of timer or spontaneous step may be drawn. */
+  private double spread = 1;
+
+  /** The share of messages that are far slower than the rest. */
+  private double stragglers;
+
+  private double heldBack;
   private double spellChance;
-  private Spell spell = new Spell();
+  private long salt;
+  private Spell spell = Spell.NONE;
+  private int lastNode = Spell.NO_NODE;
 
   private Weighted(SplittableRandom random, Weather weather) {
     this.random = random;
     this.weather = weather;
   }
 
-  static Scheduler uniform(double crashChance, SplittableRandom random) {
-    return new Weighted(random, Weather.mild(crashChance));
+  static Scheduler uniform(Weather weather, SplittableRandom random) {
+    return new Weighted(random, weather);
   }
 
-  static Scheduler swarm(double crashChance, SplittableRandom random) {
-    var swarm = new Weighted(random, Weather.random(crashChance, random));
+  static Scheduler swarm(Weather weather, SplittableRandom random) {
+    var swarm = new Weighted(random, weather);
     Arrays.setAll(swarm.byUrgency, at -> swarm.byUrgency[at] * swarm.between(0.1, 10));
     swarm.local = swarm.between(0.5, 50);
-    swarm.sync = swarm.between(0.05, 10);
-    swarm.start = swarm.between(0.05, 10);
+    swarm.sync = swarm.between(0.1, 10);
+    swarm.start = swarm.between(0.1, 10);
     swarm.backUp = swarm.between(0.002, 0.2);
-    swarm.spellChance = swarm.between(0.003, 0.1);
-    swarm.drawSpell();
+    swarm.spread = swarm.between(1, 30);
+    swarm.stragglers = random.nextBoolean() ? 0 : swarm.between(0.01, 0.2);
+    swarm.heldBack = swarm.between(1e-5, 1e-2);
+    swarm.spellChance = swarm.between(0.005, 0.1);
+    swarm.salt = random.nextLong();
+    swarm.nextSpell();
     return swarm;
   }
 
@@ -59,13 +62,8 @@ final class Weighted implements Scheduler {
     return least * Math.pow(most / least, random.nextDouble());
   }
 
-  private void drawSpell() {
-    spell = new Spell();
-    spell.salt = random.nextLong();
-    spell.nodes = random.nextBoolean() ? 0.3 : 0;
-    spell.links = random.nextInt(3) == 0 ? 0.3 : 0;
-    spell.machines = random.nextInt(3) == 0 ? 0.2 : 0;
-    spell.kinds = random.nextBoolean() ? 0.15 : 0;
+  private void nextSpell() {
+    spell = Spell.draw(random.nextDouble() < X.FOCUS ? lastNode : Spell.NO_NODE, random);
   }
 
   @Override
@@ -74,33 +72,56 @@ final class Weighted implements Scheduler {
   }
 
   @Override
+  public void notice(int node) {
+    if (spellChance > 0 && random.nextBoolean()) {
+      lastNode = node;
+      nextSpell();
+    }
+  }
+
+  @Override
+  public boolean drops(Ready message) {
+    return spell.drops(message);
+  }
+
+  @Override
   public Ready pick(List<Ready> ready) {
     if (random.nextDouble() < spellChance) {
-      drawSpell();
+      nextSpell();
     }
     double total = 0;
     for (Ready each : ready) {
       if (each.weighedBy != spell) {
         each.weighedBy = spell;
-        each.weight = usualWeight(each) * (isHeldBack(each) ? HELD_BACK : 1);
+        each.weight = usualWeight(each) * (isHeldBack(each) ? heldBack : 1);
       }
       total += each.weight;
     }
+    Ready picked = ready.getLast();
     double left = random.nextDouble() * total;
     for (Ready each : ready) {
       left -= each.weight;
       if (left < 0) {
-        return each;
+        picked = each;
+        break;
       }
     }
-    return ready.getLast();
+    lastNode = picked.input instanceof Input.Act ? lastNode : picked.target.address().node();
+    return picked;
+  }
+
+  private boolean isHeldBack(Ready step) {
+    return spell.holdsBack(step)
+        || (step.isRemoteMessage()
+            && Features.fraction(salt, 31L * step.sentAt + step.target.address().node())
+                < stragglers);
   }
 
   private double usualWeight(Ready step) {
     return switch (step.input) {
       case Input.Remind remind ->
-          remind.urgency() == Input.Urgency.SOON ? local : byUrgency[remind.urgency().ordinal()];
-      case Input.Act act -> byUrgency[act.urgency().ordinal()];
+          remind.urgency() == Input.Urgency.SOON ? local : weightOf(remind.urgency(), step);
+      case Input.Act act -> weightOf(act.urgency(), step);
       case Input.Synced _ -> sync;
       case Input.Start _ -> start;
       case Input.BackUp _ -> backUp;
@@ -108,18 +129,8 @@ final class Weighted implements Scheduler {
     };
   }
 
-  private boolean isHeldBack(Ready step) {
-    long salt = spell.salt;
-    int node = step.target.address().node();
-    boolean cutOff =
-        step.isRemoteMessage()
-            && (Features.fraction(salt, node) < spell.nodes
-                || Features.fraction(salt, step.fromNode) < spell.nodes
-                || Features.fraction(salt + 1, (long) step.fromNode << 32 | node) < spell.links);
-    return cutOff
-        || (spell.machines > 0
-            && Features.fraction(salt + 2, step.target.home.address().hashCode()) < spell.machines)
-        || (spell.kinds > 0
-            && Features.fraction(salt + 3, Features.nameOf(step.input).hashCode()) < spell.kinds);
+  private double weightOf(Input.Urgency urgency, Ready step) {
+    double place = Features.fraction(salt, Features.kindOf(step)) - 0.7;
+    return byUrgency[urgency.ordinal()] * Math.pow(spread, place);
   }
 }

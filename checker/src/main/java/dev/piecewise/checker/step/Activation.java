@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import static dev.piecewise.checker.step.Input.kindOf;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.value.Values;
@@ -117,10 +118,6 @@ public final class Activation implements ModelContext, Disk {
           case Input.Act act -> "'s step \"" + act.name() + "\"";
           default -> ".start";
         };
-  }
-
-  private static String kindOf(Object value) {
-    return value instanceof Enum<?> constant ? constant.name() : value.getClass().getSimpleName();
   }
 
   private String handler() {
@@ -242,6 +239,7 @@ public final class Activation implements ModelContext, Disk {
   @Override
   public void setTimer(Object reminder, Duration earliest, Duration latest) {
     arm(reminder, Input.Urgency.TIMER);
+    reaction.timers.add(new Reaction.Timer(reminder, earliest, latest));
   }
 
   @Override

@@ -39,6 +39,22 @@ public sealed interface Input {
     return null;
   }
 
+  /** The class of a message or reminder, or the first word of a spontaneous step. */
+  default String kind() {
+    return switch (this) {
+      case Deliver deliver -> kindOf(deliver.envelope.message());
+      case Duplicate duplicate -> kindOf(duplicate.envelope.message());
+      case Remind remind -> kindOf(remind.reminder);
+      case Act act when act.name.indexOf(' ') >= 0 -> act.name.substring(0, act.name.indexOf(' '));
+      case Act act -> act.name;
+      default -> getClass().getSimpleName();
+    };
+  }
+
+  static String kindOf(Object value) {
+    return value instanceof Enum<?> constant ? constant.name() : value.getClass().getSimpleName();
+  }
+
   default Calm calm() {
     return switch (this) {
       case Start _, Synced _ -> Calm.AT_ONCE;

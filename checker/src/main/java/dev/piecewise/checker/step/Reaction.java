@@ -1,14 +1,18 @@
 package dev.piecewise.checker.step;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What one handler did to the rest of the world. */
 public final class Reaction {
+  public record Timer(Object reminder, Duration earliest, Duration latest) {}
+
   /** What the machine was reminded of, or null. */
   public Object reminder;
 
   public final List<Emission> emissions = new ArrayList<>();
+  public final List<Timer> timers = new ArrayList<>(0);
   public final List<String> marks = new ArrayList<>(0);
 
   /** Its writes and syncs in words, if it was audited. */

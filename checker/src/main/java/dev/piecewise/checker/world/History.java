@@ -1,5 +1,7 @@
 package dev.piecewise.checker.world;
 
+import java.util.ArrayDeque;
+import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
 import java.util.List;
 
@@ -19,6 +21,22 @@ public final class History {
 
   History then(Step step) {
     return new History(this, step, length + 1);
+  }
+
+  /** The same, except that the delivery at an index leaves its message in flight. */
+  History duplicating(int index) {
+    var later = new ArrayDeque<Step>();
+    History changed = this;
+    for (; changed.length > index; changed = changed.before) {
+      later.addFirst(changed.last);
+    }
+    Step delivery = later.removeFirst();
+    var copy = new Input.Duplicate(((Input.Deliver) delivery.input()).envelope());
+    changed = changed.then(new Step(copy, delivery.choices(), delivery.cut()));
+    for (Step step : later) {
+      changed = changed.then(step);
+    }
+    return changed;
   }
 
   public int length() {

@@ -10,27 +10,55 @@ import java.util.List;
 /** The messages of a {@link World}, oldest first. */
 final class InFlight {
   final List<Ready> all = new ArrayList<>();
+
+  /** Remote messages that are in flight no more because they were delivered. */
+  final List<Delivered> delivered = new ArrayList<>();
+
   private final boolean sticky;
   private int remoteCount;
+  private int mostRemote;
 
   InFlight(Faults.Network network) {
     sticky = network == Faults.Network.STICKY;
+  }
+
+  InFlight(InFlight original) {
+    original.all.forEach(message -> all.add(message.copy()));
+    delivered.addAll(original.delivered);
+    sticky = original.sticky;
+    remoteCount = original.remoteCount;
+    mostRemote = original.mostRemote;
+  }
+
+  /** At least as many as were ever in flight at once. */
+  int mostRemote() {
+    return mostRemote;
+  }
+
+  /** Puts a message back, as if a copy had been in flight ever since. */
+  Ready revive(Delivered old) {
+    delivered.remove(old);
+    all.add(old.message().copy());
+    remoteCount++;
+    mostRemote++;
+    return all.getLast();
   }
 
   int remoteCount() {
     return remoteCount;
   }
 
-  void post(Emission emission) {
+  void post(Emission emission, int step) {
     Envelope envelope = emission.envelope();
     var message =
         new Ready(new Input.Deliver(envelope), emission.target(), emission.node(), emission.part());
+    message.sentAt = step;
     if (!envelope.isRemote()) {
       message.queuedBehind = firstOnLink(message) != null;
     } else if (sticky && find(envelope) != null) {
       return;
     } else {
-      remoteCount++;
+      mostRemote = Math.max(mostRemote, ++remoteCount);
     }
     all.add(message);
   }

@@ -15,6 +15,9 @@ public final class Ready {
   /** The part that sent a message. */
   public final int sender;
 
+  /** For a message, how many steps the run had when it was sent. */
+  public int sentAt;
+
   /** Whether an earlier message waits on the same local link. */
   boolean queuedBehind;
 
@@ -23,11 +26,23 @@ public final class Ready {
 
   public Object weighedBy;
 
+  /** For the scheduler's own use: a hash of the input's kind, or 0. */
+  public int kind;
+
   Ready(Input input, Route target, int fromNode, int sender) {
     this.input = input;
     this.target = target;
     this.fromNode = fromNode;
     this.sender = sender;
+  }
+
+  /** The same step, for another run. */
+  Ready copy() {
+    var copy = new Ready(input, target, fromNode, sender);
+    copy.sentAt = sentAt;
+    copy.queuedBehind = queuedBehind;
+    copy.kind = kind;
+    return copy;
   }
 
   /** Null unless this is a delivery. */

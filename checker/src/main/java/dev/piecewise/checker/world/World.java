@@ -1,5 +1,9 @@
 package dev.piecewise.checker.world;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.Supplier;
+import dev.piecewise.checker.value.Frozen;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.refine.Acceptor;
@@ -46,6 +50,9 @@ public final class World extends StateView {
     Local local;
     final List<Ready> own = new ArrayList<>();
 
+    /** How each of its timers was last set. No state depends on that. */
+    final Map<Object, Reaction.Timer> timers = new HashMap<>();
+
     Resident(Route home, Local local) {
       this.home = home;
       this.local = local;
@@ -57,6 +64,7 @@ public final class World extends StateView {
   private final IdentityHashMap<Route, Resident> byHome = new IdentityHashMap<>();
   private final InFlight inFlight;
   private final Set<Integer> gone = new HashSet<>();
+  private final Map<Integer, Integer> lastCrashes = new HashMap<>();
   private final int[] spent = new int[Limit.values().length];
   private final List<Sighting> unobserved = new ArrayList<>();
   private Monitors monitors;
@@ -64,6 +72,7 @@ public final class World extends StateView {
   private History history = History.EMPTY;
   private Reaction reaction;
   private int dyingNode = NO_NODE;
+  private int stepsPerTest = 1;
 
   /** Whether a disk could be damaged just before the handler that was last cut. */
   private boolean cutMayDamage;
@@ -71,22 +80,89 @@ public final class World extends StateView {
   /**
    * The state before the first step.
    *
-   * @param acceptor null unless refinement is checked
+   * @param start gives null unless refinement is checked
    * @param audited whether each handler is tested for determinism, which is many times slower
    */
-  public World(Wiring wiring, Acceptor acceptor, boolean audited) {
+  public World(Wiring wiring, Supplier<Explanation> start, boolean audited) {
     super(wiring);
     this.audited = audited;
     inFlight = new InFlight(wiring.check.faults().network());
-    Worker.whereabouts(step -> step == null ? history.steps() : history.then(step).steps());
+    Worker.whereabouts(this::stepsEndingIn);
     try {
       monitors = new Monitors(wiring);
       wiring.roots.forEach(home -> changed(resident(home)));
-      explanation = acceptor == null ? null : acceptor.start();
+      explanation = start.get();
       observe();
     } catch (Found found) {
       throw new Counterexample(found.violation, List.of());
     }
+  }
+
+  private World(World original, List<Frozen> locals, Frozen frozenMonitors) {
+    super(original.wiring);
+    audited = false;
+    if (dev.piecewise.checker.step.Allowance.TUNE) dev.piecewise.checker.step.Allowance.WORK += 10; //TUNE
+    inFlight = new InFlight(original.inFlight);
+    gone.addAll(original.gone);
+    lastCrashes.putAll(original.lastCrashes);
+    System.arraycopy(original.spent, 0, spent, 0, spent.length);
+    monitors = (Monitors) frozenMonitors.thaw();
+    explanation = original.explanation;
+    history = original.history;
+    Worker.whereabouts(this::stepsEndingIn);
+    for (Resident theirs : original.residents) {
+      var resident = new Resident(theirs.home, (Local) locals.get(residents.size()).thaw());
+      resident.timers.putAll(theirs.timers);
+      byHome.put(resident.home, resident);
+      residents.add(resident);
+      changed(resident);
+    }
+  }
+
+  /** Makes worlds that go on from here, without audit. This one must take no more steps. */
+  public Supplier<World> copies() {
+    List<Frozen> locals =
+        residents.stream().map(each -> each.local.freeze(wiring, each.home)).toList();
+    Frozen frozenMonitors = monitors.freeze(wiring);
+    return () -> new World(this, locals, frozenMonitors);
+  }
+
+  private List<Step> stepsEndingIn(Step step) {
+    return (step == null ? history : history.then(step)).steps();
+  }
+
+  /** Saves time in a search that can afford to overlook a violation which soon passes. */
+  public void testInvariantsEvery(int steps) {
+    stepsPerTest = steps;
+  }
+
+  /** The messages that a lossy network could have duplicated, and did not. */
+  public List<Delivered> delivered() {
+    return inFlight.delivered;
+  }
+
+  /**
+   * Rewrites the run so that a delivery left a copy in flight, which has waited until now. A search
+   * can so pick a late copy when it would matter, instead of guessing long before.
+   */
+  public Ready echo(Delivered old) {
+    history = history.duplicating(old.step());
+    spent[Limit.DUPLICATES.ordinal()]++;
+    return inFlight.revive(old);
+  }
+
+  /** At least as many remote messages as were ever in flight at once. */
+  public int mostInFlight() {
+    return inFlight.mostRemote();
+  }
+
+  /** How many steps the run had when a node last crashed, or -1. */
+  public int lastCrashOf(int node) {
+    return lastCrashes.getOrDefault(node, -1);
+  }
+
+  public Reaction.Timer timerOf(Ready timer) {
+    return byHome.get(timer.target).timers.get(((Input.Remind) timer.input).reminder());
   }
 
   public Wiring wiring() {
@@ -173,6 +249,16 @@ public final class World extends StateView {
     return inputs;
   }
 
+  /** Whether an input is among {@link #possible}. */
+  public boolean allows(Input input) {
+    if (dyingNode != NO_NODE || !(input instanceof Input.Deliver || input.machine() != null)) {
+      return possible().contains(input);
+    }
+    var ready = new ArrayList<Ready>();
+    ready(ready);
+    return ready.stream().anyMatch(each -> each.input.equals(input));
+  }
+
   private Stream<Input.CrashNode> crashes(boolean damaging) {
     return wiring.crashes.stream()
         .filter(crash -> !isGone(crash.node()) && (damaging || !crash.crash().damagesDisk()));
@@ -193,6 +279,7 @@ public final class World extends StateView {
 
   /** Takes a possible step. A cut is ignored if it is past the end, or its node cannot crash. */
   public void take(Input input, Choices choices, int cut) {
+    if (dev.piecewise.checker.step.Allowance.TUNE) dev.piecewise.checker.step.Allowance.WORK++; //TUNE
     History before = history;
     reaction = null;
     cutMayDamage = cut != Step.WHOLE && mayDamage();
@@ -237,6 +324,9 @@ public final class World extends StateView {
       see(wiring.sightingOf(message.target, message.envelope()));
       if (input instanceof Input.Deliver) {
         inFlight.consume(message);
+        if (message.isRemoteMessage()) {
+          inFlight.delivered.add(new Delivered(message, history.length()));
+        }
       }
     }
     if (audited) {
@@ -248,6 +338,7 @@ public final class World extends StateView {
     } else {
       reaction = Activation.run(wiring, resident.home, resident.local, input, choices, false);
     }
+    reaction.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
     changed(resident);
   }
 
@@ -264,7 +355,7 @@ public final class World extends StateView {
     for (Emission emission : cut == Step.WHOLE ? emissions : emissions.subList(0, cut)) {
       see(wiring.sightingOf(emission));
       if (emission.envelope() != null) {
-        inFlight.post(emission);
+        inFlight.post(emission, history.length());
       } else {
         Resident created = resident(emission.target().home);
         created.local.create(wiring, created.home);
@@ -280,6 +371,7 @@ public final class World extends StateView {
     if (crash.crash() == Crash.FOR_GOOD) {
       gone.add(crash.node());
     }
+    lastCrashes.put(crash.node(), history.length());
     inFlight.dropLocal(crash.node());
     List<Resident> victims =
         residents.stream()
@@ -308,7 +400,9 @@ public final class World extends StateView {
     if (audited) {
       monitors = (Monitors) monitors.freeze(wiring).thaw();
     }
-    requireInvariants();
+    if (history.length() % stepsPerTest == 0) {
+      requireInvariants();
+    }
   }
 
   private Resident resident(Route home) {

@@ -119,6 +119,7 @@ public final class TableChecks implements Suite {
 
   private static Check progress(String name, List<Integer> nodes, Demand demand, int saveEvery) {
     return asked(name, tables(nodes, saveEvery), nodes, demand)
+        .patience(20_000)
         .finishes(
             "a leader has all its answers, and every replica has saved the whole log",
             view -> view.only(AnyTableClient.class).isServed() && TableStates.allAreSaved(view));

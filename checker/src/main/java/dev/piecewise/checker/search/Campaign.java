@@ -1,0 +1,206 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Search.Strategy;
+import dev.piecewise.checker.search.RareStates.Way;
+import dev.piecewise.checker.search.Scheduler.Weather;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.world.History;
+import dev.piecewise.checker.world.World;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Some runs of a {@link DeepSearch} on one thread, which learn from each other what is rare. */
+final class Campaign {
+  /** Auditing a run for determinism makes it many times slower. */
+  private static final int AUDIT_ONE_IN = 256;
+
+  private static final int AUDIT_ONE_IN_WHEN_TIMED = 2048;
+
+  /** Getting back to a rare state costs as much as a run, so several runs begin there. */
+  private static final int RUNS_PER_RESTART = (int) X.FORKS;
+
+  private static final int SHORTEST_RESTART = 16;
+
+  /** In a hurry, most runs test the invariants only at so many steps. Most violations last. */
+  private static final int STEPS_PER_TEST = 5;
+
+  private static final List<Limit> BUDGETS =
+      List.of(Limit.CRASHES, Limit.DAMAGED_DISKS, Limit.DUPLICATES, Limit.TIMERS, Limit.MISHAPS);
+
+  private final DeepSearch owner;
+  private final Session session;
+  private final Bounds bounds;
+  private final int stepsEach;
+  private final List<Strategy> strategies;
+  private final SplittableRandom random;
+  private final boolean hurried;
+
+  /** One for each way of telling states apart. Empty if no run restarts. */
+  private final List<RareStates> rare;
+
+  private long run;
+  private long freshSteps;
+  private long restartedSteps;
+
+  Campaign(DeepSearch owner, Session session, SplittableRandom random) {
+    this.owner = owner;
+    this.session = session;
+    this.random = random;
+    bounds = owner.search.bounds();
+    stepsEach = owner.search.stepsEach();
+    strategies = owner.search.strategies();
+    hurried = session.allowance.isTimed();
+    int ways = strategies.contains(Strategy.RESTARTS) && X.FORK > 0 ? Novelty.WAYS : 0;
+    rare = Stream.generate(RareStates::new).limit(ways).toList();
+  }
+
+  /** Makes the runs with these numbers, unless the search ends first. */
+  void run(long first, long end) {
+    for (run = first; run < end && !owner.isOver(); ) {
+      session.limitAcceptor();
+      RareStates from = rare.isEmpty() ? null : rare.get(pickWay());
+      if (from != null && from.size() > 0 && restartedSteps < X.FORK * (freshSteps + restartedSteps)) {
+        restart(from.pick(random), end);
+      } else {
+        begin();
+      }
+    }
+    if (Boolean.getBoolean("x.say")) System.err.println(session.check.name() + " kinds " + rare.stream().map(RareStates::size).toList());
+  }
+
+  private int pickWay() {
+    while (true) {
+      int way = random.nextInt(rare.size());
+      if (((int) X.FEAT >> way & 1) != 0) return way;
+    }
+  }
+
+  private void begin() {
+    History start = owner.starts.get(random.nextInt(owner.starts.size()));
+    boolean audited = run % (hurried ? AUDIT_ONE_IN_WHEN_TIMED : AUDIT_ONE_IN) == 0;
+    Strategy strategy = strategies.get(random.nextInt(strategies.size()));
+    if (strategies.contains(Strategy.SWARM) && random.nextDouble() > 2 * X.OTHERS) {
+      strategy = Strategy.SWARM;
+    }
+    var way = new Way(start, start.length(), Spell.NO_NODE);
+    // A slow check would otherwise spend its first seconds on one run.
+    int steps = audited && hurried ? Math.min(stepsEach, 100) : lengthOfRun();
+    freshSteps += attempt(() -> resume(way, audited), way, strategy, steps);
+  }
+
+  /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
+  private int lengthOfRun() {
+    boolean early =
+        owner.goal == null && !session.check.finishes().isEmpty() && random.nextInt(3) == 0;
+    return early ? (int) Math.pow(stepsEach, Math.sqrt(random.nextDouble())) : stepsEach;
+  }
+
+  private void restart(Way way, long end) {
+    var copies =
+        new Supplier<World>() {
+          private Supplier<World> original;
+
+          @Override
+          public World get() {
+            original = original != null ? original : resume(way, false).copies();
+            return original.get();
+          }
+        };
+    restartedSteps += way.history().length();
+    int left = way.origin() + stepsEach - way.history().length();
+    for (int each = 0; each < RUNS_PER_RESTART && run < end && !owner.isOver(); each++) {
+      double share = Math.pow(random.nextDouble(), X.LEN);
+      int steps = (int) (SHORTEST_RESTART * Math.pow((double) left / SHORTEST_RESTART, share));
+      restartedSteps += 1 + attempt(copies, way, Strategy.RESTARTS, Math.min(steps, left));
+    }
+  }
+
+  private World resume(Way way, boolean audited) {
+    return session.resume(way.history(), way.origin(), audited, X.LAZY && hurried && !audited);
+  }
+
+  /** Makes one run, and returns how many steps it took. */
+  private int attempt(Supplier<World> start, Way way, Strategy strategy, int steps) {
+    World world = null;
+    try {
+      world = start.get();
+      walk(world, way, scheduler(strategy, steps), way.history().length() + steps);
+    } catch (GaveUp gaveUp) {
+      if (gaveUp.steps != null) {
+        throw gaveUp;
+      } else if (session.allowance.isTimeUp()) {
+        return 0;
+      }
+      owner.cutShort(gaveUp.getMessage());
+    } catch (Found found) {
+      throw new Counterexample(found.violation, (world == null ? way.history() : world.history()).steps());
+    }
+    int taken = world == null ? 0 : world.history().length() - way.history().length();
+    run++;
+    session.schedules.increment();
+    session.steps.add(taken);
+    return taken;
+  }
+
+  private Scheduler scheduler(Strategy strategy, int steps) {
+    // A short run from a rare state is there to meet a fault, so its faults come faster.
+    int span = strategy == Strategy.RESTARTS ? Math.min(stepsEach, 4 * steps) : stepsEach;
+    return switch (strategy) {
+      case UNIFORM -> Weighted.uniform(Weather.mild(bounds, span), random);
+      case PCT -> new Priorities(Weather.random(bounds, span, random), span, random);
+      case SWARM, RESTARTS -> Weighted.swarm(Weather.random(bounds, span, random), random);
+    };
+  }
+
+  private void walk(World world, Way way, Scheduler scheduler, int end) {
+    var steps = new RandomRun(world, scheduler, bounds, random);
+    if (way.node() != Spell.NO_NODE) {
+      steps.pickOn(way.node());
+    }
+    if (X.SPARSE && hurried && random.nextInt(4) > 0) {
+      world.testInvariantsEvery(STEPS_PER_TEST);
+    }
+    Novelty novelty = rare.isEmpty() ? null : new Novelty(world);
+    int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
+    do {
+      session.coverage.visit(world);
+      if (steps.taken() != null) {
+        session.coverage.marked(world.lastReaction().marks);
+      }
+      if (novelty != null && world.history().length() < lastRestart) {
+        remember(world, steps, novelty, way.origin());
+      }
+      if (owner.goal != null && owner.goal.holds(world)) {
+        owner.reached(world.history());
+        return;
+      }
+    } while (world.history().length() < end && steps.step());
+    world.requireInvariants();
+    world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
+    Progress.requireToFinish(session, world, random);
+  }
+
+  private void remember(World world, RandomRun steps, Novelty novelty, int origin) {
+    if (steps.taken() == null) {
+      if (steps.hasJustCrashed()) {
+        novelty.afterCrash();
+      }
+      return;
+    }
+    double spent = 2.0 * (world.history().length() - origin) / stepsEach;
+    for (Limit budget : BUDGETS) {
+      spent += world.spent(budget) / (bounds.most(budget) + 1.0);
+    }
+    var way = new Way(world.history(), origin, steps.taken().target.address().node());
+    long[] kinds = novelty.after(steps.taken());
+    for (int each = 0; each < kinds.length; each++) {
+      if (((int) X.FEAT >> each & 1) != 0) rare.get(each).visit(kinds[each], run, way, spent);
+    }
+  }
+}
