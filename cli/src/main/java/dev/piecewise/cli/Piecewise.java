@@ -1,5 +1,6 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.cli.bugs.BugsCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       FuzzCommand.class,
       CheckCommand.class,
       ReplayCommand.class,
+      BugsCommand.class,
       PlantCommand.class,
       UpCommand.class,
       DownCommand.class,

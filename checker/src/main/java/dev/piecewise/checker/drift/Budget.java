@@ -82,7 +82,7 @@ final class Budget implements AutoCloseable {
   List<Result> runTogether(List<Check> checks, int otherSeed, boolean keepGoing) {
     Options own = options.seed(options.seed() + otherSeed).traces(scratch).progress(_ -> {});
     List<Agenda.Item> items = checks.stream().map(check -> new Agenda.Item(check, own)).toList();
-    return new Agenda(items, options.threads(), left(), keepGoing).run(_ -> {});
+    return new Agenda(items, options.threads(), left(), keepGoing, () -> {}).run(_ -> {});
   }
 
   Rerun rerun(Check check) {

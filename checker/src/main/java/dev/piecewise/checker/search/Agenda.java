@@ -38,12 +38,18 @@ public final class Agenda {
    * Starts the clock.
    *
    * @param keepGoing whether the other checks go on once one is violated
+   * @param alarm runs as soon as one is, before its trace is shortened
    */
-  public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing) {
+  public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
     this.items = items;
     this.time = time;
     turns = new Turns(threads);
-    onViolation = keepGoing ? () -> {} : turns::stop;
+    onViolation = () -> {
+          alarm.run();
+          if (!keepGoing) {
+            turns.stop();
+          }
+        };
     deep = (int) items.stream().filter(item -> item.check.search().samples()).count();
   }
 

@@ -141,6 +141,7 @@ final class Campaign {
     } catch (Found found) {
       throw new Counterexample(found.violation, (world == null ? way.history() : world.history()).steps());
     }
+    if (Boolean.getBoolean("x.dump") && world != null && owner.goal == null) { var sb = new StringBuilder("RUN " + strategy + " " + way.history().length() + " "); for (var s : world.history().steps().subList(way.history().length(), world.history().length())) { var i = s.input(); sb.append(i instanceof dev.piecewise.checker.step.Input.Deliver d ? i.kind() + d.envelope().to().node() : i instanceof dev.piecewise.checker.step.Input.CrashNode ? "[" + i + "]" : i.kind() + (i.machine() == null ? "" : i.machine().node())).append(' '); } System.err.println(sb); } //TUNE
     int taken = world == null ? 0 : world.history().length() - way.history().length();
     run++;
     session.schedules.increment();
@@ -162,6 +163,8 @@ final class Campaign {
     var steps = new RandomRun(world, scheduler, bounds, random);
     if (way.node() != Spell.NO_NODE) {
       steps.pickOn(way.node());
+    } else if (random.nextDouble() < X.PREFIX) {
+      steps.spareUntil(world.history().length() + random.nextInt(1 + stepsEach / 3));
     }
     if (X.SPARSE && hurried && random.nextInt(4) > 0) {
       world.testInvariantsEvery(STEPS_PER_TEST);

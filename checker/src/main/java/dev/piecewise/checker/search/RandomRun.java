@@ -32,6 +32,7 @@ final class RandomRun {
   private int busyNode = Spell.NO_NODE;
 
   private boolean crashIsDue;
+  private int sparedUntil;
 
   RandomRun(World world, Scheduler scheduler, Bounds bounds, SplittableRandom random) {
     this.world = world;
@@ -58,6 +59,11 @@ final class RandomRun {
     crashIsDue = random.nextInt(5) == 0;
   }
 
+  /** Lets the system get going before anything crashes, or few runs would get far. */
+  void spareUntil(int steps) {
+    sparedUntil = steps;
+  }
+
   /** Takes one step, and returns false if there is none. */
   boolean step() {
     taken = null;
@@ -69,7 +75,7 @@ final class RandomRun {
     if (world.remoteInFlight() > bounds.most(Limit.IN_FLIGHT)) {
       return lossy && loseOne();
     }
-    Scheduler.Weather weather = scheduler.weather();
+    Scheduler.Weather weather = world.history().length() < sparedUntil ? Scheduler.Weather.FINE : scheduler.weather();
     if (lossy && random.nextDouble() < weather.echo()) {
       echo();
     }

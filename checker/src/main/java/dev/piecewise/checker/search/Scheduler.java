@@ -15,6 +15,8 @@ interface Scheduler {
    * @param cut the share of crashes that fall inside a handler
    */
   record Weather(double loss, double duplication, double echo, double crash, double cut) {
+    static final Weather FINE = new Weather(0, 0, 0, 0, 0);
+
     /** Spreads the budgets evenly over a run of some steps. */
     static Weather mild(Bounds bounds, int steps) {
       return new Weather(0.02, 0.02, 0, pace(bounds, Limit.CRASHES, steps), 0.3);
@@ -24,10 +26,10 @@ interface Scheduler {
       double[] rates = {0, 0, 0, 0.01, 0.05, 0.2};
       boolean echoes = X.ECHO && random.nextInt(3) > 0;
       return new Weather(
-          rates[random.nextInt(rates.length)],
+          rates[random.nextInt(rates.length)] * X.LOSS,
           echoes ? 0 : rates[random.nextInt(rates.length)],
           echoes ? pace(bounds, Limit.DUPLICATES, steps) * Math.pow(2, random.nextInt(-1, 3)) : 0,
-          pace(bounds, Limit.CRASHES, steps) * Math.pow(2, random.nextInt(-1, 3)),
+          pace(bounds, Limit.CRASHES, steps) * X.CRASH * Math.pow(2, random.nextInt(-1, 3)),
           random.nextDouble());
     }
 

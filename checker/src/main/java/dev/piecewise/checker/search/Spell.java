@@ -39,28 +39,39 @@ final class Spell {
 
   private Spell() {}
 
-  static Spell draw(int singledOut, SplittableRandom random) {
+  static Spell draw(int singledOut, double calm, SplittableRandom random) {
     var spell = new Spell();
     spell.salt = random.nextLong();
-    spell.singledOut = singledOut;
-    spell.victims = singledOut == NO_NODE || random.nextInt(4) == 0 ? SHARE : 0;
-    spell.cut =
-        switch (random.nextInt(8)) {
-          case 0, 1, 2 -> Cut.BOTH_WAYS;
-          case 3 -> Cut.INWARD;
-          case 4 -> Cut.OUTWARD;
-          default -> Cut.NONE;
-        };
-    spell.dropsMessages = random.nextBoolean();
-    spell.paused = random.nextInt(6) == 0;
-    spell.clockStopped = random.nextInt(3) == 0;
-    spell.disks = random.nextInt(5) == 0 ? 0.5 : 0;
-    spell.links = random.nextInt(5) == 0 ? SHARE : 0;
-    spell.machines = random.nextInt(5) == 0 ? 0.2 : 0;
-    spell.kinds = random.nextInt(4) == 0 ? 0.15 : 0;
-    spell.kindsAtANode = random.nextInt(4) == 0 ? 0.15 : 0;
     spell.urges = random.nextInt(4) == 0 ? 0 : X.GATE;
+    spell.singledOut = singledOut;
+    spell.victims = singledOut == NO_NODE || random.nextInt(8) == 0 ? SHARE : 0;
+    spell.dropsMessages = random.nextInt(3) == 0;
+    if (random.nextDouble() >= calm) {
+      do {
+        spell.addTrouble(random);
+      } while (random.nextDouble() < X.EXTRA * 3);
+    }
     return spell;
+  }
+
+  private void addTrouble(SplittableRandom random) {
+    switch (random.nextInt(14)) {
+      case 0, 1 -> cut = Cut.BOTH_WAYS;
+      case 2, 3, 4 -> {
+        // It goes on serving, and cannot even suspect that it is alone.
+        cut = Cut.BOTH_WAYS;
+        clockStopped = true;
+      }
+      case 5 -> cut = Cut.INWARD;
+      case 6 -> cut = Cut.OUTWARD;
+      case 7 -> paused = true;
+      case 8 -> clockStopped = true;
+      case 9 -> disks = 0.5;
+      case 10 -> links = SHARE;
+      case 11 -> machines = 0.2;
+      case 12 -> kinds = 0.15;
+      default -> kindsAtANode = 0.15;
+    }
   }
 
   /** Whether a message is lost at once, instead of waiting for the spell to end. */

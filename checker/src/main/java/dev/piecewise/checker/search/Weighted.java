@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.world.Ready;
 import java.util.Arrays;
@@ -29,12 +30,20 @@ final class Weighted implements Scheduler {
   private double heldBack;
   private double spellChance;
   private long salt;
+
+  /** By a hash of kind and node: what is left of an urge's weight, and how often a timer fired. */
+  private final double[] vigour = new double[64];
+
+  private final int[] fired = new int[64];
+  private double tiring = 1;
+  private int laps = Integer.MAX_VALUE;
   private Spell spell = Spell.NONE;
   private int lastNode = Spell.NO_NODE;
 
   private Weighted(SplittableRandom random, Weather weather) {
     this.random = random;
     this.weather = weather;
+    Arrays.fill(vigour, 1);
   }
 
   static Scheduler uniform(Weather weather, SplittableRandom random) {
@@ -44,6 +53,10 @@ final class Weighted implements Scheduler {
   static Scheduler swarm(Weather weather, SplittableRandom random) {
     var swarm = new Weighted(random, weather);
     Arrays.setAll(swarm.byUrgency, at -> swarm.byUrgency[at] * swarm.between(0.1, 10));
+    swarm.byUrgency[1] *= X.TIMER;
+    swarm.byUrgency[2] *= X.TIMER;
+    swarm.tiring = 1 - X.TIRE * random.nextDouble();
+    swarm.laps = 1 + random.nextInt((int) X.LAPS);
     swarm.local = swarm.between(0.5, 50);
     swarm.sync = swarm.between(0.1, 10);
     swarm.start = swarm.between(0.1, 10);
@@ -51,9 +64,9 @@ final class Weighted implements Scheduler {
     swarm.spread = swarm.between(1, 30);
     swarm.stragglers = random.nextBoolean() ? 0 : swarm.between(0.01, 0.2);
     swarm.heldBack = swarm.between(1e-5, 1e-2);
-    swarm.spellChance = swarm.between(0.005, 0.1);
+    swarm.spellChance = swarm.between(0.005, 0.1) * X.SPELL;
     swarm.salt = random.nextLong();
-    swarm.nextSpell();
+    swarm.nextSpell(random.nextDouble() < X.PREFIX ? 1 : X.CALM);
     return swarm;
   }
 
@@ -62,8 +75,10 @@ final class Weighted implements Scheduler {
     return least * Math.pow(most / least, random.nextDouble());
   }
 
-  private void nextSpell() {
-    spell = Spell.draw(random.nextDouble() < X.FOCUS ? lastNode : Spell.NO_NODE, random);
+  private void nextSpell(double calm) {
+    spell = Spell.draw(random.nextDouble() < X.FOCUS ? lastNode : Spell.NO_NODE, calm, random);
+    Arrays.fill(vigour, 1);
+    Arrays.fill(fired, 0);
   }
 
   @Override
@@ -75,7 +90,7 @@ final class Weighted implements Scheduler {
   public void notice(int node) {
     if (spellChance > 0 && random.nextBoolean()) {
       lastNode = node;
-      nextSpell();
+      nextSpell(X.CALM);
     }
   }
 
@@ -86,28 +101,49 @@ final class Weighted implements Scheduler {
 
   @Override
   public Ready pick(List<Ready> ready) {
-    if (random.nextDouble() < spellChance) {
-      nextSpell();
+    Ready picked = draw(ready);
+    if (spellChance > 0 && (random.nextDouble() < spellChance || isPlayedOut(picked))) {
+      nextSpell(X.CALM);
+      picked = draw(ready);
     }
+    if (Features.isUrge(picked)) {
+      vigour[slotOf(picked)] *= tiring;
+      fired[slotOf(picked)]++;
+    }
+    lastNode = picked.input instanceof Input.Act ? lastNode : picked.target.address().node();
+    return picked;
+  }
+
+  /** Whether all that the spell allows has happened, so that a timer only fires yet again. */
+  private boolean isPlayedOut(Ready picked) {
+    return picked.input.cost() == Limit.TIMERS && fired[slotOf(picked)] >= laps;
+  }
+
+  private Ready draw(List<Ready> ready) {
     double total = 0;
     for (Ready each : ready) {
       if (each.weighedBy != spell) {
         each.weighedBy = spell;
         each.weight = usualWeight(each) * (isHeldBack(each) ? heldBack : 1);
       }
-      total += each.weight;
+      total += weightNow(each);
     }
-    Ready picked = ready.getLast();
     double left = random.nextDouble() * total;
     for (Ready each : ready) {
-      left -= each.weight;
+      left -= weightNow(each);
       if (left < 0) {
-        picked = each;
-        break;
+        return each;
       }
     }
-    lastNode = picked.input instanceof Input.Act ? lastNode : picked.target.address().node();
-    return picked;
+    return ready.getLast();
+  }
+
+  private double weightNow(Ready step) {
+    return Features.isUrge(step) ? step.weight * vigour[slotOf(step)] : step.weight;
+  }
+
+  private static int slotOf(Ready step) {
+    return (Features.kindOf(step) + step.fromNode) * 0x9E3779B1 >>> 26;
   }
 
   private boolean isHeldBack(Ready step) {

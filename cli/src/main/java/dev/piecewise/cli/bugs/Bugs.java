@@ -1,5 +1,6 @@
 package dev.piecewise.cli.bugs;
 
+import java.util.LinkedHashMap;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.cli.Exit;
@@ -32,6 +33,27 @@ public final class Bugs {
         .findFirst()
         .orElseThrow(
             () -> new Exit(Exit.BAD_INPUT, name + " is neither a patch file nor a bug in bugs/."));
+  }
+
+  /** The bugs with these names or tags. No name means all that the checker could find. */
+  static List<Patch> select(List<String> names) throws IOException {
+    List<Patch> all = all();
+    if (names.isEmpty()) {
+      return all.stream().filter(patch -> !patch.tags().contains("cluster")).toList();
+    }
+    var selected = new LinkedHashMap<Path, Patch>();
+    for (String name : names) {
+      List<Patch> tagged = all.stream().filter(patch -> patch.tags().contains(name)).toList();
+      (tagged.isEmpty() ? List.of(named(name)) : tagged)
+          .forEach(patch -> selected.putIfAbsent(patch.file(), patch));
+    }
+    return List.copyOf(selected.values());
+  }
+
+  /** A place for a bug's classes and traces. They outlast the verb, until the next clean build. */
+  static Path newFolder(Patch patch) throws IOException {
+    Path planted = Files.createDirectories(root().resolve("cli/target/planted"));
+    return Files.createTempDirectory(planted, patch.name() + "-");
   }
 
   /** Compiles a bug into a folder, which must last as long as the processes that use it. */

@@ -38,9 +38,7 @@ public final class PlantCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Patch patch = Bugs.named(bug);
-    // It is kept, since nodes outlive the verb that started them. A clean build removes it.
-    Path planted = Files.createDirectories(Bugs.root().resolve("cli/target/planted"));
-    Overlay overlay = Bugs.plant(patch, Files.createTempDirectory(planted, patch.name() + "-"));
+    Overlay overlay = Bugs.plant(patch, Bugs.newFolder(patch));
     Process child = Bugs.verb(overlay, verb).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(child::destroy));
     return child.waitFor();

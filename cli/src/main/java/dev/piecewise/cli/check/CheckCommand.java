@@ -1,5 +1,6 @@
 package dev.piecewise.cli.check;
 
+import java.lang.management.ManagementFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -173,10 +174,6 @@ public final class CheckCommand implements Callable<Integer> {
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
     document.put("verdict", verdict);
-    ProcessHandle.current()
-        .info()
-        .totalCpuDuration()
-        .ifPresent(cpu -> document.put("cpu_seconds", cpu.toMillis() / 1e3));
     ArrayNode checks = document.putArray("checks");
     for (Result result : results) {
       ObjectNode entry = checks.addObject();
@@ -245,18 +242,30 @@ public final class CheckCommand implements Callable<Integer> {
             .map(entry -> new Agenda.Item(entry.check(), options.suite(entry.suite())))
             .toList();
     List<Result> results =
-        new Agenda(items, threads, timeLeft(), keepGoing)
+        new Agenda(items, threads, timeLeft(), keepGoing, this::noteCost)
             .run(
                 result -> {
                   if (result.verdict() != Verdict.VIOLATED) {
                     say(result.report());
                   }
                 });
+    noteCost();
     // Violations come last, where they are seen.
     results.stream()
         .filter(result -> result.verdict() == Verdict.VIOLATED)
         .forEach(result -> say(result.report()));
     return results;
+  }
+
+  /** What this process has used up to the first violation, or else to the end of the search. */
+  private synchronized void noteCost() {
+    if (!document.has("search_seconds")) {
+      document.put("search_seconds", ManagementFactory.getRuntimeMXBean().getUptime() / 1e3);
+      ProcessHandle.current()
+          .info()
+          .totalCpuDuration()
+          .ifPresent(cpu -> document.put("search_cpu_seconds", cpu.toMillis() / 1e3));
+    }
   }
 
   private static void describe(Result result, ObjectNode into) {

@@ -14,13 +14,16 @@ import java.util.List;
 
 /** The real replicas of one log, as a piece. */
 public final class Replicas {
-  /** The checker ignores delays. Equal ones keep the back-off from telling states apart. */
+  /** Searches ignore delays. Equal ones keep the back-off from telling states apart. */
   private static final Duration ANY = Duration.ofSeconds(1);
+
+  /** Once faults stop, timers keep time, and a live leader is then never timed out. */
+  private static final Duration BEAT = ANY.dividedBy(4);
 
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
-          new Timing(ANY, ANY, ANY, 2, 1),
+          new Timing(BEAT, ANY, ANY, 2, 1),
           new Batching(2, Integer.MAX_VALUE, 2, Log.PACE),
           Retention.NONE);
 
