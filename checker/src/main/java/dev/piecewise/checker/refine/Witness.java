@@ -26,10 +26,10 @@ import java.util.function.ObjIntConsumer;
  * and must be on one thread.
  */
 final class Witness implements Explanation {
-  private static final int MOST_TRIES = Integer.getInteger("x.tries", 3_000);
+  private static final int MOST_TRIES = 3_000;
 
   /** Going back by so many events is as promising as one more hidden step here. */
-  private static final double EVENTS_PER_HIDDEN_STEP = Integer.getInteger("x.back", 6);
+  private static final double EVENTS_PER_HIDDEN_STEP = 6;
 
   /**
    * Something that is still to be tried from a candidate.
@@ -102,15 +102,15 @@ final class Witness implements Explanation {
     }
     Witness end = chain.getLast();
     try {
-      for (int tries = 0; end.reached.isEmpty() && tries < MOST_TRIES && end.tryOnce(); tries++) { TRIES++; }
+      int tries = 0;
+      while (end.reached.isEmpty() && tries < MOST_TRIES && end.tryOnce()) {
+        tries++;
+      }
     } catch (Found _) {
       return end.askAcceptor();
     }
-    STEPS++;
     return end.reached.isEmpty() ? end.askAcceptor() : end;
   }
-  static long TRIES, STEPS, ASKS;
-  static { if (Boolean.getBoolean("x.say")) Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println("witness steps " + STEPS + " tries " + TRIES + " asks " + ASKS))); }
 
   /** Follows the most promising lead on the way to this place. Returns false if none is left. */
   private boolean tryOnce() {
@@ -195,7 +195,6 @@ final class Witness implements Explanation {
   }
 
   private Explanation askAcceptor() {
-    ASKS++;
     var steps = new ArrayDeque<RealStep>();
     Witness place = this;
     for (; place.before != null; place = place.before) {

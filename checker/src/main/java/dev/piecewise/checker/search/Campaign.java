@@ -23,12 +23,15 @@ final class Campaign {
   private static final int AUDIT_ONE_IN_WHEN_TIMED = 2048;
 
   /** Getting back to a rare state costs as much as a run, so several runs begin there. */
-  private static final int RUNS_PER_RESTART = (int) X.FORKS;
+  private static final int RUNS_PER_RESTART = 6;
 
   private static final int SHORTEST_RESTART = 16;
 
   /** In a hurry, most runs test the invariants only at so many steps. Most violations last. */
   private static final int STEPS_PER_TEST = 5;
+
+  /** The share of runs that have no faults for a while at first. */
+  private static final double SPARED = 0.6;
 
   private static final List<Limit> BUDGETS =
       List.of(Limit.CRASHES, Limit.DAMAGED_DISKS, Limit.DUPLICATES, Limit.TIMERS, Limit.MISHAPS);
@@ -41,10 +44,10 @@ final class Campaign {
   private final SplittableRandom random;
   private final boolean hurried;
 
-  /** One for each way of telling states apart. Empty if no run restarts. */
+  /** One for each aspect of novelty. Empty if no run restarts. */
   private final List<RareStates> rare;
 
-  private long run;
+  private long attempts;
   private long freshSteps;
   private long restartedSteps;
 
@@ -56,36 +59,27 @@ final class Campaign {
     stepsEach = owner.search.stepsEach();
     strategies = owner.search.strategies();
     hurried = session.allowance.isTimed();
-    int ways = strategies.contains(Strategy.RESTARTS) && X.FORK > 0 ? Novelty.WAYS : 0;
+    int ways = strategies.contains(Strategy.RESTARTS) ? Novelty.Aspect.values().length : 0;
     rare = Stream.generate(RareStates::new).limit(ways).toList();
   }
 
-  /** Makes the runs with these numbers, unless the search ends first. */
+  /** Makes the runs with these numbers. All those from one restart count as one. */
   void run(long first, long end) {
-    for (run = first; run < end && !owner.isOver(); ) {
+    for (long run = first; run < end && !owner.isOver(); run++) {
       session.limitAcceptor();
-      RareStates from = rare.isEmpty() ? null : rare.get(pickWay());
-      if (from != null && from.size() > 0 && restartedSteps < X.FORK * (freshSteps + restartedSteps)) {
-        restart(from.pick(random), end);
+      RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
+      if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
+        restart(from.pick(random));
       } else {
-        begin();
+        begin(run % (hurried ? AUDIT_ONE_IN_WHEN_TIMED : AUDIT_ONE_IN) == 0);
       }
     }
-    if (Boolean.getBoolean("x.say")) System.err.println(session.check.name() + " kinds " + rare.stream().map(RareStates::size).toList());
   }
 
-  private int pickWay() {
-    while (true) {
-      int way = random.nextInt(rare.size());
-      if (((int) X.FEAT >> way & 1) != 0) return way;
-    }
-  }
-
-  private void begin() {
+  private void begin(boolean audited) {
     History start = owner.starts.get(random.nextInt(owner.starts.size()));
-    boolean audited = run % (hurried ? AUDIT_ONE_IN_WHEN_TIMED : AUDIT_ONE_IN) == 0;
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
-    if (strategies.contains(Strategy.SWARM) && random.nextDouble() > 2 * X.OTHERS) {
+    if (strategies.contains(Strategy.SWARM) && random.nextBoolean()) {
       strategy = Strategy.SWARM;
     }
     var way = new Way(start, start.length(), Spell.NO_NODE);
@@ -101,7 +95,7 @@ final class Campaign {
     return early ? (int) Math.pow(stepsEach, Math.sqrt(random.nextDouble())) : stepsEach;
   }
 
-  private void restart(Way way, long end) {
+  private void restart(Way way) {
     var copies =
         new Supplier<World>() {
           private Supplier<World> original;
@@ -114,15 +108,15 @@ final class Campaign {
         };
     restartedSteps += way.history().length();
     int left = way.origin() + stepsEach - way.history().length();
-    for (int each = 0; each < RUNS_PER_RESTART && run < end && !owner.isOver(); each++) {
-      double share = Math.pow(random.nextDouble(), X.LEN);
+    for (int each = 0; each < RUNS_PER_RESTART && !owner.isOver(); each++) {
+      double share = random.nextDouble();
       int steps = (int) (SHORTEST_RESTART * Math.pow((double) left / SHORTEST_RESTART, share));
       restartedSteps += 1 + attempt(copies, way, Strategy.RESTARTS, Math.min(steps, left));
     }
   }
 
   private World resume(Way way, boolean audited) {
-    return session.resume(way.history(), way.origin(), audited, X.LAZY && hurried && !audited);
+    return session.resume(way.history(), way.origin(), audited, hurried && !audited);
   }
 
   /** Makes one run, and returns how many steps it took. */
@@ -141,9 +135,8 @@ final class Campaign {
     } catch (Found found) {
       throw new Counterexample(found.violation, (world == null ? way.history() : world.history()).steps());
     }
-    if (Boolean.getBoolean("x.dump") && world != null && owner.goal == null) { var sb = new StringBuilder("RUN " + strategy + " " + way.history().length() + " "); for (var s : world.history().steps().subList(way.history().length(), world.history().length())) { var i = s.input(); sb.append(i instanceof dev.piecewise.checker.step.Input.Deliver d ? i.kind() + d.envelope().to().node() : i instanceof dev.piecewise.checker.step.Input.CrashNode ? "[" + i + "]" : i.kind() + (i.machine() == null ? "" : i.machine().node())).append(' '); } System.err.println(sb); } //TUNE
     int taken = world == null ? 0 : world.history().length() - way.history().length();
-    run++;
+    attempts++;
     session.schedules.increment();
     session.steps.add(taken);
     return taken;
@@ -163,10 +156,10 @@ final class Campaign {
     var steps = new RandomRun(world, scheduler, bounds, random);
     if (way.node() != Spell.NO_NODE) {
       steps.pickOn(way.node());
-    } else if (random.nextDouble() < X.PREFIX) {
+    } else if (random.nextDouble() < SPARED) {
       steps.spareUntil(world.history().length() + random.nextInt(1 + stepsEach / 3));
     }
-    if (X.SPARSE && hurried && random.nextInt(4) > 0) {
+    if (hurried && random.nextInt(4) > 0) {
       world.testInvariantsEvery(STEPS_PER_TEST);
     }
     Novelty novelty = rare.isEmpty() ? null : new Novelty(world);
@@ -192,7 +185,7 @@ final class Campaign {
   private void remember(World world, RandomRun steps, Novelty novelty, int origin) {
     if (steps.taken() == null) {
       if (steps.hasJustCrashed()) {
-        novelty.afterCrash();
+        novelty.lookAgain();
       }
       return;
     }
@@ -203,7 +196,7 @@ final class Campaign {
     var way = new Way(world.history(), origin, steps.taken().target.address().node());
     long[] kinds = novelty.after(steps.taken());
     for (int each = 0; each < kinds.length; each++) {
-      if (((int) X.FEAT >> each & 1) != 0) rare.get(each).visit(kinds[each], run, way, spent);
+      rare.get(each).visit(kinds[each], attempts, way, spent);
     }
   }
 }

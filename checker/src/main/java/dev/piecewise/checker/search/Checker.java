@@ -22,9 +22,9 @@ import java.util.StringJoiner;
 
 /** Runs one check, and says honestly how far it got. */
 public final class Checker {
-  private static final int FIRST_ROUND_RUNS = 2_000;
-  private static final int ROUNDS_BEFORE_REPEATING = 7;
-  private static final int SCOUTS = 256;
+  private static final int FIRST_ROUND_RUNS = 600;
+  private static final int ROUNDS_BEFORE_REPEATING = 5;
+  private static final int SCOUTS = 128;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
 
@@ -61,6 +61,9 @@ public final class Checker {
   public Result run() {
     try (var crew = new Crew(options)) {
       session = new Session(check, options, crew, new Allowance(options, share));
+      if (share != null) {
+        share.favourWhile(() -> !session.coverage.missing().isEmpty());
+      }
       Verdict verdict = crew.supervise(this::search);
       List<String> missing = session.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
@@ -70,7 +73,6 @@ public final class Checker {
       if (found.violation.kind() != Violation.Kind.UNREACHED) {
         onViolation.run();
       }
-      if (Boolean.getBoolean("x.bare")) return result(Verdict.VIOLATED, found.violation, null);
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
     } catch (GaveUp gaveUp) {
@@ -136,7 +138,7 @@ public final class Checker {
       }
       var search = new DeepSearch(session, deep, starts, null, 0);
       if (timed) {
-        long each = (long) X.d("round", FIRST_ROUND_RUNS) << round % ROUNDS_BEFORE_REPEATING;
+        long each = (long) FIRST_ROUND_RUNS << (round % ROUNDS_BEFORE_REPEATING);
         search.run(each * options.threads(), each);
       } else {
         search.run();
@@ -178,7 +180,8 @@ public final class Checker {
   private void scout(Bounds bounds, List<History> starts) {
     Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
     var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
-    new DeepSearch(session, scouts, starts, null, 0).run(SCOUTS, SCOUTS);
+    var search = new DeepSearch(session, scouts, starts, null, 0);
+    search.run(SCOUTS, SCOUTS);
     hasScouted = true;
   }
 

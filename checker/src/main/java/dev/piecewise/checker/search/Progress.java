@@ -25,9 +25,7 @@ final class Progress {
   static void requireToFinish(Session session, World world, SplittableRandom random) {
     int steps = session.check.patience().orElse(CalmWalk.MOST_STEPS);
     History start = world.history();
-    var unf = new CalmWalk(world, random).unfinished(session.check.finishes(), steps);
-    if (Boolean.getBoolean("x.say") && world.history().length() - start.length() > 1000) System.err.println("WALK " + session.check.name() + " " + (world.history().length() - start.length()));
-    for (Condition done : unf) {
+    for (Condition done : new CalmWalk(world, random).unfinished(session.check.finishes(), steps)) {
       if (session.check.patience().isPresent()) {
         // It was usually doomed before the walk, which makes for a far shorter trace.
         judge(session, start.steps(), done);

@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
  * there. A bug of many specific steps is then climbed one rare step at a time.
  */
 final class RareStates {
-  private static final int MOST_KINDS = 30_000;
-  private static final int TOURNAMENT = (int) X.TOUR;
+  private static final int MOST_KINDS = 8_000;
+  private static final int TOURNAMENT = 8;
 
   /** How many visits it counts as to have begun runs from a kind. */
   private static final int VISITS_PER_RESTART = 3;

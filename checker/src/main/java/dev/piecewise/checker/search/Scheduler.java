@@ -24,12 +24,12 @@ interface Scheduler {
 
     static Weather random(Bounds bounds, int steps, SplittableRandom random) {
       double[] rates = {0, 0, 0, 0.01, 0.05, 0.2};
-      boolean echoes = X.ECHO && random.nextInt(3) > 0;
+      boolean echoes = random.nextInt(3) > 0;
       return new Weather(
-          rates[random.nextInt(rates.length)] * X.LOSS,
+          rates[random.nextInt(rates.length)],
           echoes ? 0 : rates[random.nextInt(rates.length)],
           echoes ? pace(bounds, Limit.DUPLICATES, steps) * Math.pow(2, random.nextInt(-1, 3)) : 0,
-          pace(bounds, Limit.CRASHES, steps) * X.CRASH * Math.pow(2, random.nextInt(-1, 3)),
+          pace(bounds, Limit.CRASHES, steps) * Math.pow(2, random.nextInt(-1, 3)),
           random.nextDouble());
     }
 

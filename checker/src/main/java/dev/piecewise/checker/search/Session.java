@@ -17,6 +17,9 @@ final class Session {
   /** A deep search starts a new automaton once the old one is this large. */
   private static final long MOST_ACCEPTOR_BYTES = 2L << 30;
 
+  /** A witness seldom meets a state again, and what is kept for it slows the collector. */
+  private static final long MOST_BYTES_WHEN_TIMED = 96L << 20;
+
   final Check check;
   final Options options;
   final Wiring wiring;
@@ -75,8 +78,9 @@ final class Session {
   }
 
   void limitAcceptor() {
+    long most = allowance.isTimed() ? MOST_BYTES_WHEN_TIMED : MOST_ACCEPTOR_BYTES;
     if (acceptor != null
-        && acceptor.estimatedBytes() > Math.min(MOST_ACCEPTOR_BYTES, options.memoryBytes() / 2)) {
+        && acceptor.estimatedBytes() > Math.min(most, options.memoryBytes() / 2)) {
       acceptor = new Acceptor(wiring, allowance, coverage);
     }
   }

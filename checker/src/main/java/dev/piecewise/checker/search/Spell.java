@@ -16,6 +16,9 @@ final class Spell {
   /** The chance that a trouble which picks by hash picks any one node, link or machine. */
   private static final double SHARE = 0.3;
 
+  /** Under many troubles at once nothing happens at all, so most spells have one. */
+  private static final double ANOTHER_TROUBLE = 0.3;
+
   private enum Cut {
     NONE,
     BOTH_WAYS,
@@ -39,17 +42,18 @@ final class Spell {
 
   private Spell() {}
 
+  /** One that has no trouble, with a given chance. */
   static Spell draw(int singledOut, double calm, SplittableRandom random) {
     var spell = new Spell();
     spell.salt = random.nextLong();
-    spell.urges = random.nextInt(4) == 0 ? 0 : X.GATE;
+    spell.urges = random.nextInt(4) == 0 ? 0 : 0.5;
     spell.singledOut = singledOut;
     spell.victims = singledOut == NO_NODE || random.nextInt(8) == 0 ? SHARE : 0;
     spell.dropsMessages = random.nextInt(3) == 0;
     if (random.nextDouble() >= calm) {
       do {
         spell.addTrouble(random);
-      } while (random.nextDouble() < X.EXTRA * 3);
+      } while (random.nextDouble() < ANOTHER_TROUBLE);
     }
     return spell;
   }

@@ -13,6 +13,16 @@ import java.util.SplittableRandom;
  * runs almost never do.
  */
 final class Weighted implements Scheduler {
+  /** A system must often be left to recover, or trouble only ever meets the same few states. */
+  private static final double CALM = 0.35;
+
+  private static final double CALM_AT_FIRST = 0.6;
+
+  /** Timers mostly wait until nothing else can happen, or they would cut every exchange short. */
+  private static final double RELUCTANCE = 0.3;
+
+  private static final int SLOT_BITS = 6;
+
   private final SplittableRandom random;
   private final Weather weather;
   private final double[] byUrgency = {1, 0.05, 0.02, 1, 0.3, 0.05};
@@ -32,9 +42,9 @@ final class Weighted implements Scheduler {
   private long salt;
 
   /** By a hash of kind and node: what is left of an urge's weight, and how often a timer fired. */
-  private final double[] vigour = new double[64];
+  private final double[] vigour = new double[1 << SLOT_BITS];
 
-  private final int[] fired = new int[64];
+  private final int[] fired = new int[1 << SLOT_BITS];
   private double tiring = 1;
   private int laps = Integer.MAX_VALUE;
   private Spell spell = Spell.NONE;
@@ -53,10 +63,10 @@ final class Weighted implements Scheduler {
   static Scheduler swarm(Weather weather, SplittableRandom random) {
     var swarm = new Weighted(random, weather);
     Arrays.setAll(swarm.byUrgency, at -> swarm.byUrgency[at] * swarm.between(0.1, 10));
-    swarm.byUrgency[1] *= X.TIMER;
-    swarm.byUrgency[2] *= X.TIMER;
-    swarm.tiring = 1 - X.TIRE * random.nextDouble();
-    swarm.laps = 1 + random.nextInt((int) X.LAPS);
+    swarm.byUrgency[Input.Urgency.TIMER.ordinal()] *= RELUCTANCE;
+    swarm.byUrgency[Input.Urgency.SUSPICION.ordinal()] *= RELUCTANCE;
+    swarm.tiring = random.nextDouble(0.4, 1);
+    swarm.laps = 1 + random.nextInt(3);
     swarm.local = swarm.between(0.5, 50);
     swarm.sync = swarm.between(0.1, 10);
     swarm.start = swarm.between(0.1, 10);
@@ -64,9 +74,9 @@ final class Weighted implements Scheduler {
     swarm.spread = swarm.between(1, 30);
     swarm.stragglers = random.nextBoolean() ? 0 : swarm.between(0.01, 0.2);
     swarm.heldBack = swarm.between(1e-5, 1e-2);
-    swarm.spellChance = swarm.between(0.005, 0.1) * X.SPELL;
+    swarm.spellChance = swarm.between(0.0015, 0.03);
     swarm.salt = random.nextLong();
-    swarm.nextSpell(random.nextDouble() < X.PREFIX ? 1 : X.CALM);
+    swarm.nextSpell(random.nextDouble() < CALM_AT_FIRST ? 1 : CALM);
     return swarm;
   }
 
@@ -76,7 +86,7 @@ final class Weighted implements Scheduler {
   }
 
   private void nextSpell(double calm) {
-    spell = Spell.draw(random.nextDouble() < X.FOCUS ? lastNode : Spell.NO_NODE, calm, random);
+    spell = Spell.draw(random.nextBoolean() ? lastNode : Spell.NO_NODE, calm, random);
     Arrays.fill(vigour, 1);
     Arrays.fill(fired, 0);
   }
@@ -90,7 +100,7 @@ final class Weighted implements Scheduler {
   public void notice(int node) {
     if (spellChance > 0 && random.nextBoolean()) {
       lastNode = node;
-      nextSpell(X.CALM);
+      nextSpell(CALM);
     }
   }
 
@@ -103,7 +113,7 @@ final class Weighted implements Scheduler {
   public Ready pick(List<Ready> ready) {
     Ready picked = draw(ready);
     if (spellChance > 0 && (random.nextDouble() < spellChance || isPlayedOut(picked))) {
-      nextSpell(X.CALM);
+      nextSpell(CALM);
       picked = draw(ready);
     }
     if (Features.isUrge(picked)) {
@@ -143,7 +153,7 @@ final class Weighted implements Scheduler {
   }
 
   private static int slotOf(Ready step) {
-    return (Features.kindOf(step) + step.fromNode) * 0x9E3779B1 >>> 26;
+    return ((Features.kindOf(step) + step.fromNode) * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   private boolean isHeldBack(Ready step) {

@@ -46,10 +46,7 @@ public final class Allowance {
     return time != null;
   }
 
-  public static long WORK, LIMIT = Long.MAX_VALUE; //TUNE
-  public static final boolean TUNE = Boolean.getBoolean("x.bare"); //TUNE
   public boolean isTimeUp() {
-    if (TUNE && WORK > LIMIT) return true; //TUNE
     Duration limit = time;
     return (limit != null && System.nanoTime() - startNanos > limit.toNanos()) || isCalledOff();
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ public final class Turns {
   /** A turn is this much of what its search has had so far. */
   private static final double GROWTH = 0.25;
 
+  private static final double FAVOUR = 5;
+
   private final List<Turn> waiting = new ArrayList<>();
   private int free;
   private volatile boolean stopped;
@@ -35,15 +38,17 @@ public final class Turns {
 
   /** One search's claim on the cores. */
   public final class Share {
-    private volatile double weight;
+    private final double weight;
+    private volatile BooleanSupplier favoured = () -> false;
     private long usedNanos;
 
     public Share(double weight) {
       this.weight = weight;
     }
 
-    public void weigh(double newWeight) {
-      weight = newWeight;
+    /** A search that has yet to get where it must would otherwise end without a verdict. */
+    public void favourWhile(BooleanSupplier behind) {
+      favoured = behind;
     }
 
     public double usedSeconds() {
@@ -60,7 +65,7 @@ public final class Turns {
     void take(Worker worker) {
       Turn last = worker.turn;
       if (last == null || System.nanoTime() - last.endNanos > 0) {
-        var next = new Turn(this);
+        var next = new Turn(this, favoured.getAsBoolean() ? FAVOUR * weight : weight);
         synchronized (Turns.this) {
           waiting.add(next);
           worker.endTurn();
@@ -74,11 +79,13 @@ public final class Turns {
 
   final class Turn {
     private final Share share;
+    private final double weight;
     private final Semaphore dealt = new Semaphore(0);
     private long endNanos;
     private boolean ended;
 
-    private Turn(Share share) {
+    private Turn(Share share, double weight) {
+      this.weight = weight;
       this.share = share;
     }
 
@@ -107,7 +114,7 @@ public final class Turns {
       Turn next =
           Collections.min(
               waiting,
-              Comparator.comparingDouble(each -> each.share.usedNanos / each.share.weight));
+              Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
       waiting.remove(next);
       next.begin();
     }

@@ -94,6 +94,7 @@ public final class Outline {
     return 0;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Parts that are shared are traced once.
   private boolean isNew(Object object) {
     for (Object other : seen) {
       if (other == object) {

@@ -101,7 +101,6 @@ public final class World extends StateView {
   private World(World original, List<Frozen> locals, Frozen frozenMonitors) {
     super(original.wiring);
     audited = false;
-    if (dev.piecewise.checker.step.Allowance.TUNE) dev.piecewise.checker.step.Allowance.WORK += 10; //TUNE
     inFlight = new InFlight(original.inFlight);
     gone.addAll(original.gone);
     lastCrashes.putAll(original.lastCrashes);
@@ -279,7 +278,6 @@ public final class World extends StateView {
 
   /** Takes a possible step. A cut is ignored if it is past the end, or its node cannot crash. */
   public void take(Input input, Choices choices, int cut) {
-    if (dev.piecewise.checker.step.Allowance.TUNE) dev.piecewise.checker.step.Allowance.WORK++; //TUNE
     History before = history;
     reaction = null;
     cutMayDamage = cut != Step.WHOLE && mayDamage();

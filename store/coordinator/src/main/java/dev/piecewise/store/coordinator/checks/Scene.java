@@ -108,7 +108,7 @@ record Scene(
         .of(coordinators(false))
         .within(shards())
         .within(clients(true))
-        .patience(20_000)
+        .patience(10_000)
         .finishes(
             "every request has its outcome, and no key is held",
             view ->

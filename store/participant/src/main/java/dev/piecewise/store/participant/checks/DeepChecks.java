@@ -149,7 +149,7 @@ final class DeepChecks {
     return keepingBooks(
             Cluster.of(TIGHT, 2, 2, 2)
                 .allReal("participant.progress.coordinators-die", Workloads.BANK, ERRATIC))
-        .patience(20_000)
+        .patience(10_000)
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
         .reachesMark("resolved to commit", "resolved to abort", "forgot votes")
@@ -159,7 +159,7 @@ final class DeepChecks {
   private static Check coordinatorsPersist() {
     return Cluster.of(TIGHT, 2, 2)
         .allReal("participant.progress.coordinators-persist", Workloads.CONTENTION, THOROUGH)
-        .patience(20_000)
+        .patience(10_000)
         .finishes("every request is answered", DeepChecks::isAnswered)
         .reaches("three crashes", view -> view.crashes() == 3)
         .search(Search.deep(STORMY, 500, 400));
@@ -169,7 +169,7 @@ final class DeepChecks {
     return Cluster.of(TIGHT, 2, 1)
         .allReal("participant.progress.large-values", Workloads.LARGE_VALUES, THOROUGH)
         .invariant("bodies match outlines", Books::bodiesMatchOutlines)
-        .patience(20_000)
+        .patience(10_000)
         .finishes("every request is answered", DeepChecks::isAnswered)
         .reachesMark("fetched a large value", "recovered an undecided attempt")
         .search(Search.deep(STORMY, 1_000, 300));

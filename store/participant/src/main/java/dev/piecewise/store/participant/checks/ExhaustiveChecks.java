@@ -102,7 +102,7 @@ final class ExhaustiveChecks {
     return Cluster.of(PLAIN, 2, 1)
         .allReal("participant.progress.abandoned-attempt", Workloads.ONE_TRANSFER, ONCE)
         .invariant("money is conserved", Books::moneyIsConserved)
-        .patience(20_000)
+        .patience(10_000)
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .reachesMark("recovered an undecided attempt", "resolved to commit", "resolved to abort")
         .search(Search.exhaustive(CALM.crashes(1).timers(1).inFlight(2).queued(3)));

@@ -17,18 +17,18 @@ import java.util.List;
 final class DeepChecks {
   private static final Crash[] RESTARTS = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
   private static final Bounds STORMY =
-      Bounds.standard().crashes(4).damagedDisks(3).duplicates(4).timers(60);
+      Bounds.standard().crashes(6).damagedDisks(4).duplicates(12).timers(120);
 
-  private static final Group THREE = Group.ofThree(new Demand(5, 3, 3));
+  private static final Group THREE = Group.ofThree(new Demand(12, 12, 8));
 
   /** A client that is slow to take commands, so that a new leader has to wait for it. */
   private static final Group PACED =
-      Group.ofThree(new Demand(5, 3, 3).atPace(1))
+      Group.ofThree(new Demand(12, 12, 8).atPace(1))
           .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1)));
 
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final Group UNBATCHED =
-      Group.ofThree(new Demand(6, 4, 0).atPace(2))
+      Group.ofThree(new Demand(20, 20, 0).atPace(2))
           .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2)));
 
   private static final Group BUSY =
@@ -38,12 +38,12 @@ final class DeepChecks {
   /** Replaces the leader, then two members at once, then shrinks. */
   private static final Group MOVING =
       Group.ofThree(
-              new Demand(3, 2, 2)
+              new Demand(8, 8, 4)
                   .changing(List.of(List.of(3, 1, 2), List.of(4, 0, 3), List.of(0, 4))))
           .withSpares(3, 4);
 
   private static final Group GROWING =
-      Group.ofThree(new Demand(4, 6, 0).changing(List.of(List.of(0, 1, 2, 3)))).withSpares(3);
+      Group.ofThree(new Demand(12, 24, 0).changing(List.of(List.of(0, 1, 2, 3)))).withSpares(3);
 
   private static final Group FIVE =
       new Group(List.of(0, 1, 2, 3, 4), List.of(), Replicas.TINY, new Demand(4, 2, 2));

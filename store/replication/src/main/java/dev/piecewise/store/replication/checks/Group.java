@@ -57,7 +57,7 @@ record Group(
   Check progress(String name, Crash... crashes) {
     return named("progress." + name, crashes)
         .of(replicas().and(clients()))
-        .patience(20_000)
+        .patience(10_000)
         .finishes("a leader serves, and all have caught up", States::isSettledOrExcused);
   }
 

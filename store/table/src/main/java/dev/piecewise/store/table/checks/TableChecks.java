@@ -42,7 +42,7 @@ public final class TableChecks implements Suite {
   private static final Faults FAULTS = Faults.lossy().crashing(INTACT_DISK, EMPTY_DISK, OLDER_DISK);
   private static final Bounds SMALL = Bounds.standard().mishaps(1).timers(0).inFlight(1).queued(2);
   private static final Bounds LARGE =
-      Bounds.standard().crashes(4).damagedDisks(3).duplicates(4).mishaps(12);
+      Bounds.standard().crashes(4).damagedDisks(3).duplicates(12).mishaps(12);
 
   @Override
   public List<Check> checks() {
@@ -119,7 +119,7 @@ public final class TableChecks implements Suite {
 
   private static Check progress(String name, List<Integer> nodes, Demand demand, int saveEvery) {
     return asked(name, tables(nodes, saveEvery), nodes, demand)
-        .patience(20_000)
+        .patience(10_000)
         .finishes(
             "a leader has all its answers, and every replica has saved the whole log",
             view -> view.only(AnyTableClient.class).isServed() && TableStates.allAreSaved(view));

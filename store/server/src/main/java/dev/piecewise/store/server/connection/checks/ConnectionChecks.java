@@ -191,7 +191,7 @@ public final class ConnectionChecks implements Suite {
         .of(onTheStoreModel().and(ConnectionPieces.anyClients(COORDINATORS, habits)))
         .faults(FAULTS)
         .reachesMark("asked for room", "went on after a decline")
-        .patience(20_000)
+        .patience(10_000)
         .finishes(
             "every call is answered",
             view -> view.all(AnyClient.class).stream().allMatch(AnyClient::isAnswered))
