@@ -1,6 +1,5 @@
 package dev.piecewise.checker;
 
-import java.util.OptionalInt;
 import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package dev.piecewise.cli;
 
-import dev.piecewise.cli.bugs.BugsCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
 import dev.piecewise.cli.bench.DemoCommand;
+import dev.piecewise.cli.bugs.BugsCommand;
 import dev.piecewise.cli.bugs.PlantCommand;
 import dev.piecewise.cli.check.CheckCommand;
 import dev.piecewise.cli.check.ReplayCommand;

@@ -1,6 +1,5 @@
 package dev.piecewise.checker.packed;
 
-import java.util.ArrayList;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
@@ -10,6 +9,7 @@ import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.step.Sighting;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.world.World;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

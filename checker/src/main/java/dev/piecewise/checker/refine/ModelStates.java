@@ -1,10 +1,8 @@
 package dev.piecewise.checker.refine;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import dev.piecewise.checker.packed.Move;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.packed.Catalog;
+import dev.piecewise.checker.packed.Move;
 import dev.piecewise.checker.packed.Rules;
 import dev.piecewise.checker.packed.State;
 import dev.piecewise.checker.packed.Successors;
@@ -13,10 +11,12 @@ import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Sighting;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.machine.Bytes;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** The states of a model that runs alone, each with the moves from it, found as they are needed. */
 final class ModelStates {
@@ -141,8 +141,7 @@ final class ModelStates {
     private List<Transition> explore(Stimulus stimulus) {
       var found = new LinkedHashSet<Transition>();
       var successors = new Successors(catalog, rules);
-      Successors.Sink sink =
-          next -> found.add(transition(successors.move, next));
+      Successors.Sink sink = next -> found.add(transition(successors.move, next));
       successors.crashOnly(stimulus.crash);
       switch (stimulus.input) {
         case Event.Delivered delivered -> successors.receive(State.of(state), delivered, sink);

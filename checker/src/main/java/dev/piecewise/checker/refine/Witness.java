@@ -172,7 +172,10 @@ final class Witness implements Explanation {
     List<Option> options = lead.candidate.state().options();
     Renaming renaming = lead.candidate.renaming();
     if (options == null) {
-      lead.candidate.state().hidden().forEach(next -> add(new Candidate(next, renaming), lead.detours + 1));
+      lead.candidate
+          .state()
+          .hidden()
+          .forEach(next -> add(new Candidate(next, renaming), lead.detours + 1));
       return;
     }
     for (Option option : options) {

@@ -44,7 +44,8 @@ public final class Agenda {
     this.items = items;
     this.time = time;
     turns = new Turns(threads);
-    onViolation = () -> {
+    onViolation =
+        () -> {
           alarm.run();
           if (!keepGoing) {
             turns.stop();

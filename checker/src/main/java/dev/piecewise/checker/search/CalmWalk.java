@@ -10,7 +10,6 @@ import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -31,7 +30,7 @@ final class CalmWalk {
   private final SplittableRandom random;
   private final boolean punctual;
   private final List<Ready> ready = new ArrayList<>();
-  private final Map<Reaction.Timer, Double> deadlines = new IdentityHashMap<>();
+  private final IdentityHashMap<Reaction.Timer, Double> deadlines = new IdentityHashMap<>();
   private double now;
 
   CalmWalk(World world, SplittableRandom random) {

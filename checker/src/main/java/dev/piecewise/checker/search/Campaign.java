@@ -20,7 +20,10 @@ final class Campaign {
   /** Auditing a run for determinism makes it many times slower. */
   private static final int AUDIT_ONE_IN = 256;
 
-  private static final int AUDIT_ONE_IN_WHEN_TIMED = 2048;
+  /** So does following every way in which the model explains it, and not just one. */
+  private static final int EVERY_EXPLANATION_ONE_IN = 16;
+
+  private static final int THRIFT_WHEN_TIMED = 8;
 
   /** Getting back to a rare state costs as much as a run, so several runs begin there. */
   private static final int RUNS_PER_RESTART = 6;
@@ -71,12 +74,15 @@ final class Campaign {
       if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
         restart(from.pick(random));
       } else {
-        begin(run % (hurried ? AUDIT_ONE_IN_WHEN_TIMED : AUDIT_ONE_IN) == 0);
+        begin(run);
       }
     }
   }
 
-  private void begin(boolean audited) {
+  private void begin(long run) {
+    long thrift = hurried ? THRIFT_WHEN_TIMED : 1;
+    boolean audited = run % (AUDIT_ONE_IN * thrift) == 0;
+    boolean witnessed = run % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
     History start = owner.starts.get(random.nextInt(owner.starts.size()));
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
     if (strategies.contains(Strategy.SWARM) && random.nextBoolean()) {
@@ -84,8 +90,10 @@ final class Campaign {
     }
     var way = new Way(start, start.length(), Spell.NO_NODE);
     // A slow check would otherwise spend its first seconds on one run.
-    int steps = audited && hurried ? Math.min(stepsEach, 100) : lengthOfRun();
-    freshSteps += attempt(() -> resume(way, audited), way, strategy, steps);
+    int steps = !witnessed && hurried ? Math.min(stepsEach, 100) : lengthOfRun();
+    freshSteps +=
+        attempt(
+            () -> session.resume(start, start.length(), audited, witnessed), way, strategy, steps);
   }
 
   /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
@@ -102,7 +110,10 @@ final class Campaign {
 
           @Override
           public World get() {
-            original = original != null ? original : resume(way, false).copies();
+            original =
+                original != null
+                    ? original
+                    : session.resume(way.history(), way.origin(), false, true).copies();
             return original.get();
           }
         };
@@ -113,10 +124,6 @@ final class Campaign {
       int steps = (int) (SHORTEST_RESTART * Math.pow((double) left / SHORTEST_RESTART, share));
       restartedSteps += 1 + attempt(copies, way, Strategy.RESTARTS, Math.min(steps, left));
     }
-  }
-
-  private World resume(Way way, boolean audited) {
-    return session.resume(way.history(), way.origin(), audited, hurried && !audited);
   }
 
   /** Makes one run, and returns how many steps it took. */
@@ -133,7 +140,8 @@ final class Campaign {
       }
       owner.cutShort(gaveUp.getMessage());
     } catch (Found found) {
-      throw new Counterexample(found.violation, (world == null ? way.history() : world.history()).steps());
+      throw new Counterexample(
+          found.violation, (world == null ? way.history() : world.history()).steps());
     }
     int taken = world == null ? 0 : world.history().length() - way.history().length();
     attempts++;

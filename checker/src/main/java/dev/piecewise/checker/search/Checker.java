@@ -116,8 +116,9 @@ public final class Checker {
   }
 
   /**
-   * Makes the declared runs. With a time limit it makes rounds of them instead, each longer than the
-   * last and from new starts, so that neither a short nor a long time hangs on a few lucky states.
+   * Makes the declared runs. With a time limit it makes rounds of them instead, each longer than
+   * the last and from new starts, so that neither a short nor a long time hangs on a few lucky
+   * states.
    */
   private void sample() {
     Search.Staged staged = check.search() instanceof Search.Staged stage ? stage : null;

@@ -57,7 +57,8 @@ final class DeepSearch {
     session.crew.together(
         session.options.threads(),
         _ -> {
-          for (long number; !isOver() && (number = nextCampaign.getAndIncrement()) * each < runs; ) {
+          for (long number;
+              !isOver() && (number = nextCampaign.getAndIncrement()) * each < runs; ) {
             new Campaign(this, session, new SplittableRandom(Features.mix(seed, number)))
                 .run(number * each, Math.min(runs, (number + 1) * each));
           }

@@ -111,7 +111,8 @@ final class EveryStateFinishes {
           if (session.check.patience().isPresent()) {
             Progress.judge(session, path(), done);
           } else {
-            Stuck.requireWayOut(session.wiring, catalog, state, done, this::path, Stuck.MOST_STATES);
+            Stuck.requireWayOut(
+                session.wiring, catalog, state, done, this::path, Stuck.MOST_STATES);
           }
           break;
         } else if (!joined) {

@@ -1,7 +1,7 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.world.Ready;
 
 /** Sorts steps into kinds, in a way that is the same in every JVM. */
 final class Features {

@@ -10,7 +10,6 @@ import dev.piecewise.checker.value.Outline;
 import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.world.World;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Says what kind of state each step of one run leads to. No one way of telling states apart suits
@@ -35,7 +34,7 @@ final class Novelty {
   }
 
   private final World world;
-  private final Map<Route, Watched> machines = new IdentityHashMap<>();
+  private final IdentityHashMap<Route, Watched> machines = new IdentityHashMap<>();
   private final long[] kinds = new long[Aspect.values().length];
 
   Novelty(World world) {

@@ -1,10 +1,10 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
 import java.util.List;
 import java.util.OptionalInt;
@@ -55,7 +55,9 @@ final class Progress {
     for (int seed = 0; seed < walks; seed++) {
       World copy = copies.get();
       copy.testInvariantsEvery(Integer.MAX_VALUE);
-      if (new CalmWalk(copy, new SplittableRandom(seed)).unfinished(List.of(done), steps).isEmpty()) {
+      if (new CalmWalk(copy, new SplittableRandom(seed))
+          .unfinished(List.of(done), steps)
+          .isEmpty()) {
         return;
       }
       List<Step> taken = copy.history().steps();

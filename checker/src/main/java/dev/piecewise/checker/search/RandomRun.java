@@ -1,7 +1,5 @@
 package dev.piecewise.checker.search;
 
-import java.util.LinkedHashMap;
-import dev.piecewise.checker.world.Delivered;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Check;
@@ -10,9 +8,11 @@ import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.world.Delivered;
 import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -75,7 +75,8 @@ final class RandomRun {
     if (world.remoteInFlight() > bounds.most(Limit.IN_FLIGHT)) {
       return lossy && loseOne();
     }
-    Scheduler.Weather weather = world.history().length() < sparedUntil ? Scheduler.Weather.FINE : scheduler.weather();
+    Scheduler.Weather weather =
+        world.history().length() < sparedUntil ? Scheduler.Weather.FINE : scheduler.weather();
     if (lossy && random.nextDouble() < weather.echo()) {
       echo();
     }

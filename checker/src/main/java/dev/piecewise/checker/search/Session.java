@@ -53,18 +53,18 @@ final class Session {
     return newWorld(audited, false);
   }
 
-  /** A hurried world makes do with one explanation by the model. */
-  World newWorld(boolean audited, boolean hurried) {
+  /** A witnessed world makes do with one explanation by the model. */
+  World newWorld(boolean audited, boolean witnessed) {
     Acceptor model = acceptor;
     return new World(
         wiring,
-        () -> model == null ? null : hurried ? model.witness(model.start()) : model.start(),
+        () -> model == null ? null : witnessed ? model.witness(model.start()) : model.start(),
         audited);
   }
 
   /** A world that has taken some steps again. Those of the first {@code free} cost no budget. */
-  World resume(History history, int free, boolean audited, boolean hurried) {
-    World world = newWorld(audited, hurried);
+  World resume(History history, int free, boolean audited, boolean witnessed) {
+    World world = newWorld(audited, witnessed);
     // The run that first took these steps has tested them.
     world.testInvariantsEvery(Integer.MAX_VALUE);
     for (Step step : history.steps()) {
@@ -79,8 +79,7 @@ final class Session {
 
   void limitAcceptor() {
     long most = allowance.isTimed() ? MOST_BYTES_WHEN_TIMED : MOST_ACCEPTOR_BYTES;
-    if (acceptor != null
-        && acceptor.estimatedBytes() > Math.min(most, options.memoryBytes() / 2)) {
+    if (acceptor != null && acceptor.estimatedBytes() > Math.min(most, options.memoryBytes() / 2)) {
       acceptor = new Acceptor(wiring, allowance, coverage);
     }
   }

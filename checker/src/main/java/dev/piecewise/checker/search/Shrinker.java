@@ -1,6 +1,5 @@
 package dev.piecewise.checker.search;
 
-import java.time.Duration;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Lists;
@@ -11,6 +10,7 @@ import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 

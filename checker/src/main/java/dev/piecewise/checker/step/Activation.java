@@ -1,6 +1,7 @@
 package dev.piecewise.checker.step;
 
 import static dev.piecewise.checker.step.Input.kindOf;
+
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.value.Values;

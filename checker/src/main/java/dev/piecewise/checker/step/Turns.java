@@ -1,11 +1,11 @@
 package dev.piecewise.checker.step;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * Shares some cores among searches that all run at once. A thread works only while it has a turn,
@@ -113,8 +113,7 @@ public final class Turns {
     for (; free > 0 && !waiting.isEmpty(); free--) {
       Turn next =
           Collections.min(
-              waiting,
-              Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
+              waiting, Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
       waiting.remove(next);
       next.begin();
     }

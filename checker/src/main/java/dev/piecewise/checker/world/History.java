@@ -1,8 +1,8 @@
 package dev.piecewise.checker.world;
 
-import java.util.ArrayDeque;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /** The steps of a run. Immutable, so runs that begin alike share their beginning. */

@@ -1,12 +1,7 @@
 package dev.piecewise.checker.world;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.function.Supplier;
-import dev.piecewise.checker.value.Frozen;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.refine.Acceptor;
 import dev.piecewise.checker.step.Activation;
 import dev.piecewise.checker.step.Audit;
 import dev.piecewise.checker.step.Choices;
@@ -25,16 +20,20 @@ import dev.piecewise.checker.step.StateView;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.step.Worker;
+import dev.piecewise.checker.value.Frozen;
 import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,5 @@
 package dev.piecewise.cli.bugs;
 
-import java.util.LinkedHashMap;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.cli.Exit;
@@ -8,6 +7,7 @@ import dev.piecewise.cli.Piecewise;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /** The catalogue: every patch under {@code bugs/}. */

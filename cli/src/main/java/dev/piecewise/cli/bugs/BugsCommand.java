@@ -122,9 +122,14 @@ public final class BugsCommand implements Callable<Integer> {
         .put("median_seconds", plan.exactMedian(Trial::seconds))
         .put("median_cpu_seconds", plan.exactMedian(Trial::cpuSeconds))
         .put("whole_found", whole == null ? null : whole.found())
-        .put("whole_median_cpu_seconds", whole == null ? null : whole.exactMedian(Trial::cpuSeconds))
-        .put("whole_median_cpu_seconds_at_least", whole == null ? null : whole.median(Trial::cpuSeconds));
-    say(ROW.formatted(bug.name() + (isHarmless(bug) ? " (harmless)" : ""), plan, whole == null ? "" : whole));
+        .put(
+            "whole_median_cpu_seconds", whole == null ? null : whole.exactMedian(Trial::cpuSeconds))
+        .put(
+            "whole_median_cpu_seconds_at_least",
+            whole == null ? null : whole.median(Trial::cpuSeconds));
+    say(
+        ROW.formatted(
+            bug.name() + (isHarmless(bug) ? " (harmless)" : ""), plan, whole == null ? "" : whole));
     return isHarmless(bug)
         ? plan.alarms() == 0 && controls.stream().allMatch(control -> control.alarms() == 0)
         : plan.found() > 0 && plan.found() == plan.alarms();

@@ -3,8 +3,6 @@ package dev.piecewise.cli.bugs;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -48,6 +48,7 @@ record Score(List<Trial> trials) {
         "%d/%d %10s",
         found(),
         trials.size(),
-        String.format(Locale.ROOT, "%s%.1f", medianIsAMiss() ? "> " : "", median(Trial::cpuSeconds)));
+        String.format(
+            Locale.ROOT, "%s%.1f", medianIsAMiss() ? "> " : "", median(Trial::cpuSeconds)));
   }
 }

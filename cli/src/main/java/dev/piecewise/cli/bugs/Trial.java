@@ -43,14 +43,16 @@ record Trial(
     run(planted, arguments, output);
     JsonNode report = new ObjectMapper().readTree(output.toFile());
     if (!report.has("verdict")) {
-      throw new Exit(Exit.FAILED, "a search gave no verdict: " + Files.readString(errorsOf(output)));
+      throw new Exit(
+          Exit.FAILED, "a search gave no verdict: " + Files.readString(errorsOf(output)));
     }
     JsonNode failed =
         report
             .get("checks")
             .valueStream()
             .filter(check -> check.get("result").asText().equals("violated"))
-            .max((one, other) -> Boolean.compare(one.hasNonNull("trace"), other.hasNonNull("trace")))
+            .max(
+                (one, other) -> Boolean.compare(one.hasNonNull("trace"), other.hasNonNull("trace")))
             .orElse(null);
     boolean replays =
         failed != null

@@ -1,6 +1,5 @@
 package dev.piecewise.cli.check;
 
-import java.lang.management.ManagementFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +15,7 @@ import dev.piecewise.checker.drift.Slack;
 import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.cli.Exit;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
