@@ -7,6 +7,7 @@ import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -68,8 +69,13 @@ final class Progress {
     String detail =
         doings.isEmpty()
             ? "Deadlock: without another fault, everything comes to a stop."
-            : "Without another fault, and with timers that keep time, none of %d runs finished within %d steps. All that still happens: %s."
-                .formatted(walks, steps, String.join(", ", doings));
+            : String.format(
+                Locale.ROOT,
+                "Without another fault, and with timers that keep time, none of %d runs finished"
+                    + " within %,d steps. All that still happens: %s.",
+                walks,
+                steps,
+                String.join(", ", doings));
     throw new Counterexample(
         new Violation(Violation.Kind.PROGRESS, done.name(), world.wiring().subjectName(), detail),
         world.history().steps());

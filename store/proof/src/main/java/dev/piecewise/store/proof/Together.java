@@ -131,7 +131,7 @@ final class Together {
             "whole.progress",
             ALL_REAL.store(),
             StorePieces.anyClients(COORDINATORS, Tallies.commands(), 3, true))
-        .patience(10_000)
+        .patience(30_000)
         .finishes("every request has its outcome, and no key is held", Together::isFinished)
         .reaches("three crashes", view -> view.crashes() >= 3)
         .search(Search.deep(STORM, 200, 2_000));

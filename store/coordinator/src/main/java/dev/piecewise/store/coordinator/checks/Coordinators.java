@@ -15,14 +15,17 @@ import java.util.List;
 
 /** Real coordinators as a piece, with waits so short that a search sees the end of each. */
 public final class Coordinators {
+  /** Searches ignore it. Once faults stop it must be in scale with the log's timers. */
+  private static final Duration TICK = Duration.ofMillis(250);
+
   /** Withdraws at the first tick, and is in doubt at the second. */
-  public static final Settings HASTY = new Settings(Duration.ofMillis(1), 2, 0, 1, 1, 1, 1, 1, 9);
+  public static final Settings HASTY = new Settings(TICK, 2, 0, 1, 1, 1, 1, 1, 9);
 
   /** The same, but it retries one conflict. */
-  static final Settings RETRYING = new Settings(Duration.ofMillis(1), 2, 1, 1, 1, 1, 1, 1, 9);
+  static final Settings RETRYING = new Settings(TICK, 2, 1, 1, 1, 1, 1, 1, 9);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
-  public static final Settings PATIENT = new Settings(Duration.ofMillis(1), 4, 2, 1, 1, 3, 5, 2, 9);
+  public static final Settings PATIENT = new Settings(TICK, 4, 2, 1, 1, 3, 5, 2, 9);
 
   private Coordinators() {}
 

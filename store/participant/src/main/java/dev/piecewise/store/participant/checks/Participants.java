@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /** The real participant as a piece, with settings small enough for a search to run into. */
 public final class Participants {
-  /** The checker fires timers at any time, so their lengths mean nothing here. */
-  private static final Duration ANY = Duration.ofMillis(1);
+  /** Searches fire timers at any time. Once faults stop, this is in scale with the log's. */
+  private static final Duration ANY = Duration.ofMillis(250);
 
   /** So a value of two letters is a large one. */
   private static final int INLINE_BYTES = 1;

@@ -144,6 +144,7 @@ final class SplitChecks {
     return Cluster.of(TIGHT, 2, 1)
         .splitting(INSISTS, 2, Workloads.CUT, Workloads.SECOND_CUT)
         .allReal("participant.split.progress", Workloads.SPLIT_IDS, THOROUGH)
+        .patience(30_000)
         .finishes("every order is answered", view -> view.only(AnyDirector.class).isAnswered())
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
