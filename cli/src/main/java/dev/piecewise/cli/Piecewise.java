@@ -75,7 +75,8 @@ public final class Piecewise {
                 verb.usage(verb.getErr());
                 return Exit.BAD_INPUT;
               }
-              return end(verb, Exit.BAD_INPUT, inPlainWords(mistake.getMessage()) + " (see --help).");
+              return end(
+                  verb, Exit.BAD_INPUT, inPlainWords(mistake.getMessage()) + " (see --help).");
             })
         .setExecutionExceptionHandler(
             (failure, verb, _) ->

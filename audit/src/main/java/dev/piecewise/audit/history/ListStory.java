@@ -105,8 +105,19 @@ final class ListStory {
   boolean mayHaveGrown(int length, long fromNanos, long toNanos, Precedence order) {
     var candidates = new ArrayList<>(writers.tailMap(length, false).values());
     candidates.addAll(happenedUnseen(order));
+    if (sightings.stream().noneMatch(each -> isReadAfter(each.by(), toNanos))) {
+      // A run that was cut short never looked again, so any write in doubt may have landed.
+      unseen.values().stream()
+          .map(Write::by)
+          .filter(by -> by.fate() == Fate.UNKNOWN)
+          .forEach(candidates::add);
+    }
     return candidates.stream()
         .anyMatch(by -> by.earliestNanos() <= toNanos && by.latestNanos() >= fromNanos);
+  }
+
+  private static boolean isReadAfter(Transaction reader, long nanos) {
+    return reader.fate() == Fate.HAPPENED && reader.earliestNanos() > nanos;
   }
 
   private List<Transaction> nextAfter(int length, List<Transaction> later) {

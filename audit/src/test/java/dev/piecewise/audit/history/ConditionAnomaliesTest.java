@@ -101,6 +101,17 @@ class ConditionAnomaliesTest {
   }
 
   @Test
+  void aWriteInDoubtExcusesADeclineUntilAReadShowsThatItNeverLanded() {
+    String declined =
+        """
+        1 1-2 APPEND x a, = ?
+        2 3-4 TXN t IFABSENT x SET x b, = +DECLINED 0
+        """;
+    isAllowed(declined);
+    shows(UNJUSTIFIED, declined + "2 5-6 GET x = nil");
+  }
+
+  @Test
   void anOpThatCannotBeFalseIsDeclined() {
     shows(
         UNJUSTIFIED,
