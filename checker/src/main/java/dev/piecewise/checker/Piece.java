@@ -89,6 +89,15 @@ public final class Piece {
 
   /** Like {@link #start}, with a disk that was prepared beforehand. */
   public Piece startOn(Ref<?> address, Map<Bytes, ?> disk) {
+    return withRoot(address, disk, true);
+  }
+
+  /** Makes an address this piece's own, and prepares its disk. Someone must create the machine. */
+  public Piece reserve(Ref<?> address, Map<Bytes, ?> disk) {
+    return withRoot(address, disk, false);
+  }
+
+  private Piece withRoot(Ref<?> address, Map<Bytes, ?> disk, boolean boots) {
     Part.Binding binding = part().binding(address.face());
     if (binding == null || !binding.shared().isEmpty()) {
       throw new CompositionError(
@@ -100,7 +109,7 @@ public final class Piece {
       throw new CompositionError(
           "Cannot start %s twice, or with '#' in its name. Give it another name.", address);
     }
-    return with(part().with(new Part.Root(home, Map.copyOf(disk))));
+    return with(part().with(new Part.Root(home, Map.copyOf(disk), boots)));
   }
 
   /** Both pieces together. */

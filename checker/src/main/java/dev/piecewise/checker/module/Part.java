@@ -45,8 +45,12 @@ public record Part(
     }
   }
 
-  /** A machine that starts at boot and after each crash, with the disk that it has at first. */
-  public record Root(Ref<?> address, Map<Bytes, ?> disk) {}
+  /**
+   * A machine's address, with the disk that it has at first.
+   *
+   * @param boots whether it starts at boot and after each crash, or only when it is created
+   */
+  public record Root(Ref<?> address, Map<Bytes, ?> disk, boolean boots) {}
 
   public Part with(Binding binding) {
     return new Part(name, model, Lists.plus(bindings, binding), roots, links);
@@ -104,7 +108,9 @@ public record Part(
                         each.factory,
                         each.shared.stream().map(address).toList()))
             .toList(),
-        roots.stream().map(each -> new Root(address.apply(each.address), each.disk)).toList(),
+        roots.stream()
+            .map(each -> new Root(address.apply(each.address), each.disk, each.boots))
+            .toList(),
         Map.copyOf(newLinks));
   }
 }

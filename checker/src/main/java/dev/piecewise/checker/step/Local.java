@@ -52,7 +52,9 @@ public final class Local {
     var local = new Local();
     if (home.root != null) {
       local.storage = new Storage(home.root.disk());
-      local.create(wiring, home);
+      if (home.root.boots()) {
+        local.create(wiring, home);
+      }
     }
     return local;
   }
@@ -129,7 +131,7 @@ public final class Local {
       return;
     }
     storage().crash(crash.crash(), choices);
-    if (home.root != null) {
+    if (home.root != null && home.root.boots()) {
       create(wiring, home);
     }
   }

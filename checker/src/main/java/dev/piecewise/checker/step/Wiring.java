@@ -132,7 +132,7 @@ public final class Wiring {
     Route home = main.equals(address) ? null : resolve(main);
     Part.Root root =
         shared
-            ? new Part.Root(main, Map.of())
+            ? new Part.Root(main, Map.of(), true)
             : part.roots().stream()
                 .filter(each -> each.address().equals(main))
                 .findFirst()

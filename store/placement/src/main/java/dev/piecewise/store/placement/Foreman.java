@@ -39,7 +39,7 @@ final class Foreman {
   /** Gives the orders that may have been waiting for a node. */
   void orderFor(int node, Context context) {
     for (Group group : register.committed().groups()) {
-      if (group.task().orElse(null) instanceof Group.Moving it && it.guests().contains(node)) {
+      if (group.task().isPresent() && group.destination().contains(node)) {
         order(group, context);
       }
     }
@@ -52,7 +52,11 @@ final class Foreman {
     Ref<Resharding.Report> self = context.self(Resharding.DIRECTOR);
     switch (group.task().get()) {
       case Group.Moving moving -> orderMove(group, moving.to(), context);
-      case Group.Founding _ -> tell(group, new Resharding.Weigh(self), context);
+      case Group.Founding _ -> {
+        if (group.members().stream().allMatch(node -> roll.isReady(node, group.epoch()))) {
+          tell(group, new Resharding.Weigh(self), context);
+        }
+      }
       case Group.Receiving(int parent, int at) ->
           tell(
               register.committed().group(parent).orElseThrow(),

@@ -32,7 +32,7 @@ import java.util.TreeMap;
 public final class Host implements Machine<Object> {
   /** What a host serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Post.HOST, Placement.DESK, Tenancy.LANDLORD);
+      List.of(Placement.DESK, Post.HOST, Tenancy.LANDLORD);
 
   /**
    * What a host is told when its node starts.
@@ -116,7 +116,7 @@ public final class Host implements Machine<Object> {
           context.send(Post.HOST.at(node), news);
         }
       }
-      case Placement.Ask ask -> tell(directory(), new Post.Forward(ask), context);
+      case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Relay(var client, var answer) -> context.send(client, answer);
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);
@@ -201,7 +201,6 @@ public final class Host implements Machine<Object> {
   private void report(Context context) {
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     tell(
-        reportedTo == Post.HEARSAY ? directory() : List.of(reportedTo),
         new Post.Report(context.self().node(), setting.addresses(), chart.epoch(), ready, unsure),
         context);
   }
@@ -220,7 +219,8 @@ public final class Host implements Machine<Object> {
     return best.group(Group.DIRECTORY).orElseThrow().hosts();
   }
 
-  private static void tell(List<Integer> nodes, Post.ToDirectory message, Context context) {
+  private void tell(Post.ToDirectory message, Context context) {
+    List<Integer> nodes = reportedTo == Post.HEARSAY ? directory() : List.of(reportedTo);
     nodes.forEach(node -> context.send(Post.directoryAt(node), message));
   }
 }

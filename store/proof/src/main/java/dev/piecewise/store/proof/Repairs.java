@@ -5,6 +5,8 @@ import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.replication.Replica;
 
@@ -17,8 +19,21 @@ final class Repairs implements Monitor {
     int node = view.only(Repairs.class).lastDamaged;
     return map.owners().stream()
         .filter(owner -> owner.nodes().contains(node))
-        .map(owner -> view.at(Log.REPLICA.at(node, owner.name()), Replica.class))
-        .allMatch(replica -> replica != null && replica.hasStarted() && replica.status().trusted());
+        .allMatch(owner -> counts(node, owner.name(), view));
+  }
+
+  /** The same where groups come and go, by the latest chart. */
+  static boolean areDone(View view, Chart chart) {
+    int node = view.only(Repairs.class).lastDamaged;
+    return (node == Log.NOBODY || !chart.equals(Chart.NONE))
+        && chart.groups().stream()
+            .filter(group -> group.hosts().contains(node))
+            .allMatch(group -> counts(node, Group.nameOf(group.id()), view));
+  }
+
+  private static boolean counts(int node, String name, View view) {
+    Replica replica = view.at(Log.REPLICA.at(node, name), Replica.class);
+    return replica != null && replica.hasStarted() && replica.status().trusted();
   }
 
   @Override

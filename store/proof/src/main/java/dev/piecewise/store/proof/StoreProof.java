@@ -9,6 +9,7 @@ import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.placement.model.Placements;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
 import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.shard.model.Shards;
@@ -19,6 +20,8 @@ import dev.piecewise.store.coordinator.checks.CoordinatorChecks;
 import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.participant.checks.ParticipantChecks;
 import dev.piecewise.store.participant.checks.Participants;
+import dev.piecewise.store.placement.checks.PlacementChecks;
+import dev.piecewise.store.placement.checks.Sites;
 import dev.piecewise.store.replication.checks.Replicas;
 import dev.piecewise.store.replication.checks.ReplicationChecks;
 import dev.piecewise.store.server.connection.checks.ConnectionChecks;
@@ -39,6 +42,7 @@ import java.util.stream.Stream;
  * participant + table model    refines the shard model, beside models of its fellow shards
  * coordinator + shard models   refines the store model: atomic and strictly serializable
  * connection  + store model    refines the connection model: what a Redis client is promised
+ * placement   + table model    refines the placement model, and erases nothing that shard models need
  * </pre>
  */
 public final class StoreProof implements Suite {
@@ -46,7 +50,9 @@ public final class StoreProof implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.concat(Stream.of(Together.onLogModels()), Together.controls().stream()).toList();
+    return Stream.of(List.of(Together.onLogModels()), Together.controls(), Resharded.checks())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
@@ -61,7 +67,8 @@ public final class StoreProof implements Suite {
                 RealTables.replicas(SHARD, NODES, RealTables.tiny(1)),
                 Participants.real(MAP, 0, Participants.TIGHT),
                 Coordinators.real(COORDINATORS, MAP, Coordinators.PATIENT),
-                ConnectionPieces.real(COORDINATORS, ConnectionChecks.TINY))
+                ConnectionPieces.real(COORDINATORS, ConnectionChecks.TINY),
+                Sites.SMALL.placement(Sites.RESTLESS))
             .by(evidence())
             .atAnySize("shards are alike, and every model takes its sizes as parameters");
     return List.of(withDrivers(plan));
@@ -78,6 +85,7 @@ public final class StoreProof implements Suite {
                 new TableChecks(),
                 new ParticipantChecks(),
                 new CoordinatorChecks(),
+                new PlacementChecks(),
                 new ConnectionChecks())
             .flatMap(suite -> suite.checks().stream());
     return Stream.concat(components, Stream.of(Together.onLogModels()))
@@ -103,6 +111,11 @@ public final class StoreProof implements Suite {
             Shards.anyDirector(
                 0, MAP, List.of(), new AnyDirector.Habits(0, false, false), List.of()),
             "orders whatever a directory could, however stale")
+        .assuming(
+            Sites.anyTenant(),
+            "stands for the creation and erasure of a replica, which store.resharding runs for"
+                + " real")
+        .assuming(Placements.anyOperator(NODES, List.of(), 0), "asks for any change")
         .assuming(
             StorePieces.anyClients(COORDINATORS.subList(0, 1), List.of(List.of()), 0, false),
             "asks whatever a connection could")

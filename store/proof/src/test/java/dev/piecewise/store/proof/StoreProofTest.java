@@ -23,7 +23,8 @@ class StoreProofTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"replication", "table", "participant", "coordinator", "connection"})
+  @ValueSource(
+      strings = {"replication", "table", "participant", "coordinator", "connection", "placement"})
   void eachComponentIsShownToRefineItsModel(String component) {
     assertThat(plan.checks()).anyMatch(check -> isRefinementOf(component, check));
   }

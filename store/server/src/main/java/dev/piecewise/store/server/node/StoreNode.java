@@ -8,13 +8,12 @@ import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
-import dev.piecewise.store.placement.Tenant;
 import dev.piecewise.store.replication.Raft;
+import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.door.DoorSettings;
 import dev.piecewise.store.server.door.FrontDoor;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -37,6 +37,9 @@ import java.util.function.UnaryOperator;
  * sentence for the operator.
  */
 public final class StoreNode implements AutoCloseable {
+  /** Long enough for an empty host to get a chart from another, and for elections. */
+  private static final Duration FAIR_TRY = Duration.ofSeconds(5);
+
   private final ClusterConfig config;
   private final Path folder;
   private final Wiring wiring;
@@ -119,15 +122,18 @@ public final class StoreNode implements AutoCloseable {
   }
 
   /**
-   * Has the replicas on this node's disk count at once, without proof that the disk is not old. It
-   * is the only way on when one of a shard's nodes is gone for good and another has restarted.
+   * Has this node's replicas count without proof that its disk is not old: those that have found no
+   * leader after a fair try. It is the only way on once a shard has lost too much for good.
    */
   public StoreNode acceptRisk() {
+    LockSupport.parkNanos(FAIR_TRY.toNanos());
     for (int group : admin.host().groups()) {
-      String name = Group.nameOf(group);
-      // A tenant that can be looked at has started, and so has created its log.
-      node.inspect(Tenancy.TENANT.at(node.id(), name), Tenant.class, _ -> name).join();
-      node.send(Raft.PEER.at(node.id(), name), new Raft.AcceptRisk());
+      var replica = Raft.PEER.at(node.id(), Group.nameOf(group));
+      if (node.inspect(replica, Replica.class, it -> it.status().leader() == Log.NOBODY)
+          .exceptionally(_ -> false)
+          .join()) {
+        node.send(replica, new Raft.AcceptRisk());
+      }
     }
     return this;
   }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Everything that placement may answer. Each id is decided once, between its first request and its
@@ -33,9 +32,6 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
 
     /** Everyone who has asked, and so may be answered at any time. */
     final List<Ref<Placement.Answer>> clients = new ArrayList<>();
-
-    /** Those of them who have asked since they were last answered. */
-    final List<Ref<Placement.Answer>> waiting = new ArrayList<>();
 
     /** What it ends with if it is not rolled back; null until it has begun. */
     Outcome intended;
@@ -60,10 +56,8 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
     Require.ofSender(ask.client().node() == context.self().node(), "a client uses its own desk");
     Request request = requests.computeIfAbsent(ask.id(), _ -> new Request(ask.change()));
     Require.ofSender(request.change.equals(ask.change()), "an id names one change");
-    for (var list : List.of(request.clients, request.waiting)) {
-      if (!list.contains(ask.client())) {
-        list.add(ask.client());
-      }
+    if (!request.clients.contains(ask.client())) {
+      request.clients.add(ask.client());
     }
   }
 
@@ -85,18 +79,11 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
   }
 
   private static void offerAnswers(long id, Request request, Actions actions) {
+    var answer = new Placement.Answer(id, request.outcome);
     for (Ref<Placement.Answer> client : request.clients) {
-      Consumer<ModelContext> answer =
-          step -> {
-            request.waiting.remove(client);
-            step.at(Placement.DESK.at(client.node()))
-                .send(client, new Placement.Answer(id, request.outcome));
-          };
-      if (request.waiting.contains(client)) {
-        actions.will("answer " + id + " to " + client, answer);
-      } else {
-        actions.may("answer " + id + " to " + client, answer);
-      }
+      actions.will(
+          "answer " + id + " to " + client,
+          step -> step.at(Placement.DESK.at(client.node())).send(client, answer));
     }
   }
 

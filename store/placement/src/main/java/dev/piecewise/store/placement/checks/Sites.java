@@ -1,0 +1,171 @@
+package dev.piecewise.store.placement.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.TrueCharts;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.placement.Directory;
+import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.Tenant;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A small cluster for a check, and the pieces of placement on it.
+ *
+ * @param founding the cluster as it is founded
+ */
+public record Sites(Chart founding) {
+  /** The checker fires timers at any time, so their lengths mean nothing here. */
+  private static final Duration ANY = Duration.ofSeconds(1);
+
+  /** Two shards of two replicas on three nodes, so that every move leaves one behind. */
+  public static final Sites SMALL = of(3, List.of(0, 1), List.of(List.of(0, 1), List.of(1, 2)));
+
+  /** Takes a node for dead after a few ticks, and balances at once. */
+  public static final PlacementSettings.Patience RESTLESS =
+      new PlacementSettings.Patience(2, 3, Optional.of(0));
+
+  /** Moves only what it is asked to, unless a run is very unfair to a node. */
+  public static final PlacementSettings.Patience CALM =
+      new PlacementSettings.Patience(12, 12, Optional.empty());
+
+  public static Sites of(int nodes, List<Integer> directory, List<List<Integer>> shards) {
+    List<Member> members =
+        IntStream.range(0, nodes)
+            .mapToObj(id -> new Member(id, ShardMap.FOUNDING, addressesOf(id), Member.Role.HOLDER))
+            .toList();
+    return new Sites(Chart.founding(members, directory, ShardMap.even(shards)));
+  }
+
+  public static Member.Addresses addressesOf(int node) {
+    return new Member.Addresses("client " + node, "peer " + node);
+  }
+
+  public List<Integer> nodes() {
+    return founding.members().stream().map(Member::id).toList();
+  }
+
+  public int replicas() {
+    return founding.shards().getFirst().members().size();
+  }
+
+  /** Real hosts and directories. The table's model does not know who has been created. */
+  public Piece placement(PlacementSettings.Patience patience) {
+    Piece piece = hosts(patience, _ -> List.of());
+    for (int node : nodes()) {
+      piece = piece.start(Post.directoryAt(node));
+    }
+    return piece;
+  }
+
+  /** The same with real tenants, which create all else. Hosts tell these readers of each map. */
+  public Piece placementWithTenants(
+      PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
+    Piece piece = hosts(patience, readers).bind(_ -> new Tenant(), Tenancy.TENANT, Log.OWNER);
+    for (int node : nodes()) {
+      piece = piece.reserve(Post.directoryAt(node), Map.of());
+    }
+    return piece;
+  }
+
+  private Piece hosts(
+      PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
+    var settings = new PlacementSettings(ANY, ANY, patience, replicas(), 4, 64);
+    Piece piece =
+        Piece.real("placement")
+            .bind(
+                self -> new Host(setting(self.node(), readers.apply(self.node())), settings),
+                Placement.DESK,
+                Post.HOST,
+                Tenancy.LANDLORD)
+            .bind(
+                _ -> new Directory(founding, settings),
+                Post.DIRECTORY,
+                Resharding.DIRECTOR,
+                Table.CLIENT);
+    for (int node : nodes()) {
+      piece = piece.startOn(Post.HOST.at(node), Host.foundingRows(founding, node));
+    }
+    return piece;
+  }
+
+  private Host.Setting setting(int node, List<Ref<ShardMap>> readers) {
+    return new Host.Setting(
+        founding, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)));
+  }
+
+  public static Piece anyTenant() {
+    return Piece.model("any tenant")
+        .bind(_ -> new AnyTenant(), Tenancy.TENANT)
+        .bind(_ -> new AnyTenant(), Placement.WATCHER);
+  }
+
+  /** Nothing runs at these addresses. It is the sending of charts that monitors judge. */
+  public static Piece nobodyWatching() {
+    return Piece.model("nobody").bind(_ -> new AnyTenant(), Placement.WATCHER);
+  }
+
+  /** Placement on models of all that it uses, held to its promises, with only its desks showing. */
+  Piece onModels(PlacementSettings.Patience patience, int splits) {
+    Piece all =
+        placement(patience)
+            .and(Tables.model(Group.nameOf(Group.DIRECTORY), nodes(), Contents.EMPTY))
+            .and(anyTenant());
+    int founders = founding.shards().size();
+    ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));
+    for (Group shard : founding.shards()) {
+      List<ShardMap.Owner> children =
+          IntStream.rangeClosed(1, splits)
+              .mapToObj(n -> new ShardMap.Owner(shard.id() + n * founders, nodes(), 0))
+              .toList();
+      all = all.and(Shards.model(anywhere, shard.id(), children, Map.of(), ShardModel.Aging.NONE));
+    }
+    return showingOnly(Placement.DESK, Placements.promising(all, founding));
+  }
+
+  public static Piece showingOnly(Interface<?> face, Piece piece) {
+    return piece.hide(
+        piece.composition().exported().stream()
+            .filter(other -> !other.equals(face))
+            .toArray(Interface<?>[]::new));
+  }
+
+  /** Whether every change has its answer, no task is left, and each node runs just its replicas. */
+  public boolean isSettled(View view) {
+    Chart chart = view.only(TrueCharts.class).latest();
+    return view.only(AnyOperator.class).unanswered() == 0
+        && chart.tasks() == 0
+        && nodes().stream().allMatch(node -> runsItsReplicas(node, chart, view));
+  }
+
+  private static boolean runsItsReplicas(int node, Chart chart, View view) {
+    Host.Status host = view.at(Post.HOST.at(node), Host.class).status();
+    List<Integer> wanted =
+        chart.groups().stream().filter(it -> it.members().contains(node)).map(Group::id).toList();
+    return host.informed() && host.chart().equals(chart) && host.groups().equals(wanted);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.piecewise.store.proof;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Change.Move;
+import dev.piecewise.store.contracts.placement.Change.Split;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.TrueCharts;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.AnyClient;
+import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.coordinator.checks.Coordinators;
+import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.checks.Participants;
+import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.checks.Sites;
+import dev.piecewise.store.replication.Raft;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.replication.checks.Replicas;
+import dev.piecewise.store.table.checks.RealTables;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The whole store while it reshards, with no model in it. Only hosts and coordinators start with
+ * their nodes: every log, table, participant and directory is created by a host, and retired by it.
+ */
+final class Resharded {
+  private static final Sites SITES =
+      Sites.of(4, Cluster.NODES, List.of(Cluster.NODES, List.of(1, 2, 3)));
+  private static final int MOST_SHARDS = 6;
+  private static final Bounds STORM =
+      Bounds.standard().crashes(3).damagedDisks(2).duplicates(10).mishaps(8).inFlight(120);
+
+  /** The first split parts two of the workload's keys. A node loses a shard and gets it back. */
+  private static final List<Change> CHANGES =
+      List.of(
+          new Split(0, Optional.of(Math.max(Slots.of(Tallies.B), Slots.of(Tallies.F)))),
+          new Move(1, List.of(0, 2, 3)),
+          new Move(2, List.of(3, 1, 2)),
+          new Move(1, List.of(1, 0, 3)),
+          new Move(Group.DIRECTORY, List.of(3, 0, 1)),
+          new Split(1, Optional.empty()));
+
+  private Resharded() {}
+
+  static List<Check> checks() {
+    return List.of(
+        promises("store.resharding", Sites.CALM).search(Search.deep(STORM, 40, 20_000)),
+        promises("whole.resharding", Sites.RESTLESS)
+            .reachesMark("repair begun")
+            .search(Search.deep(STORM, 40, 20_000))
+            .control(),
+        progress().control());
+  }
+
+  private static Check promises(String name, PlacementSettings.Patience patience) {
+    return check(name, Sites.showingOnly(Placement.DESK, store(patience).and(clients())))
+        .refines(Placements.model(SITES.founding(), SITES.replicas()))
+        .reaches(
+            "after a crash and three changes, a read finds four transactions",
+            view ->
+                view.crashes() >= 1
+                    && view.only(AnyOperator.class).outcomes().size() >= 3
+                    && view.only(ServicePromises.class).mostFound() >= 4)
+        .reachesMark("shard split", "shard moved", "directory moved", "replica erased");
+  }
+
+  private static Check progress() {
+    return check("whole.resharding-progress", store(Sites.CALM).and(clients()))
+        .finishes(
+            "every change and request has its outcome, and each node runs just its replicas",
+            view ->
+                SITES.isSettled(view)
+                    && view.all(AnyClient.class).stream().allMatch(it -> it.unanswered() == 0))
+        .reachesMark("shard split", "shard moved")
+        .search(Search.deep(STORM, 20, 5_000));
+  }
+
+  private static Check check(String name, Piece subject) {
+    return Check.named(name)
+        .of(subject)
+        .within(
+            Placements.anyOperator(SITES.nodes(), CHANGES, 2).watchedBy("repairs", Repairs::new))
+        .faults(Cluster.FAULTS)
+        .damageOnlyWhen(
+            "the last damaged disk is repaired",
+            view -> Repairs.areDone(view, view.only(TrueCharts.class).latest()));
+  }
+
+  private static Piece clients() {
+    return StorePieces.anyClients(Cluster.COORDINATORS, Tallies.commands(), 2, true);
+  }
+
+  private static Piece store(PlacementSettings.Patience patience) {
+    Piece coordinators =
+        Coordinators.real(Cluster.COORDINATORS, SITES.founding().map(), Coordinators.PATIENT);
+    Piece all =
+        SITES
+            .placementWithTenants(patience, Resharded::readersOn)
+            .and(Sites.nobodyWatching())
+            .and(Shards.promising(participants(), Map.of()))
+            .and(tables())
+            .and(logs())
+            .and(
+                StorePieces.promising(coordinators, false)
+                    .watchedBy("the service's promises", ServicePromises::new));
+    return Placements.promising(all, SITES.founding());
+  }
+
+  private static List<Ref<ShardMap>> readersOn(int node) {
+    return Cluster.NODES.contains(node) ? List.of(Store.MAP_READER.at(node)) : List.of();
+  }
+
+  private static Piece participants() {
+    ShardMap map = SITES.founding().map();
+    Piece piece =
+        Piece.real("participant")
+            .bind(
+                self -> new Participant(map, Group.idOf(self.name()), Participants.TIGHT),
+                Shard.REPLICA,
+                Fellow.SHARD,
+                Resharding.SHARD,
+                Handover.PEER,
+                Table.CLIENT);
+    for (int shard = 0; shard < MOST_SHARDS; shard++) {
+      for (int node : SITES.nodes()) {
+        piece = piece.reserve(Shard.at(node, shard), Map.of());
+      }
+    }
+    return piece;
+  }
+
+  private static Piece tables() {
+    return RealTables.replicas("", List.of(), RealTables.tiny(3));
+  }
+
+  private static Piece logs() {
+    Piece piece =
+        Piece.real("replication").bind(_ -> new Replica(Replicas.TINY), Log.REPLICA, Raft.PEER);
+    for (Group group : SITES.founding().groups()) {
+      for (int node : group.members()) {
+        piece =
+            piece.reserve(
+                Log.REPLICA.at(node, Group.nameOf(group.id())),
+                Replication.foundingRows(group.members()));
+      }
+    }
+    return piece;
+  }
+}
