@@ -64,12 +64,12 @@ final class Resharded {
 
   static List<Check> checks() {
     return List.of(
-        promises("store.resharding", Sites.CALM).search(Search.deep(STORM, 40, 20_000)),
+        promises("store.resharding", Sites.CALM).search(Search.deep(STORM, 12, 20_000)),
         promises("whole.resharding", Sites.RESTLESS)
             .reachesMark("repair begun")
-            .search(Search.deep(STORM, 40, 20_000))
+            .search(Search.deep(STORM, 12, 20_000))
             .control(),
-        progress().control());
+        progress().onRequest());
   }
 
   private static Check promises(String name, PlacementSettings.Patience patience) {

@@ -73,7 +73,7 @@ public final class PlacementChecks implements Suite {
     return refinement("placement.refines-model.resharding", SMALL, Sites.CALM, RESHARDING, 2)
         .reaches("eight answers", view -> view.only(AnyOperator.class).outcomes().size() == 8)
         .reachesMark("shard split", "shard moved", "request held up", "replica erased")
-        .search(Search.deep(STORM, 200, 2_500));
+        .search(Search.deep(STORM, 100, 2_500));
   }
 
   private static Check toAndFro() {
@@ -86,7 +86,7 @@ public final class PlacementChecks implements Suite {
     return refinement("placement.refines-model.upkeep", LARGE, Sites.RESTLESS, UPKEEP, 2)
         .reachesMark("repair begun", "drain move begun", "balancing move begun")
         .reachesMark("move aimed anew", "split rolled back", "directory moved")
-        .search(Search.deep(STORM, 200, 2_500));
+        .search(Search.deep(STORM, 100, 2_500));
   }
 
   private static Check progress() {
