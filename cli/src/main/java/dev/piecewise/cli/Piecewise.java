@@ -67,6 +67,7 @@ public final class Piecewise {
   public static CommandLine commandLine() {
     return new CommandLine(new Piecewise())
         .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Durations::parse)
         .setParameterExceptionHandler(
             (mistake, arguments) -> {

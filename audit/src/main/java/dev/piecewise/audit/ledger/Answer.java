@@ -5,6 +5,12 @@ enum Answer {
   COMMITTED,
   DECLINED,
   BALANCE,
-  /** Refused for good, dropped or never answered. */
-  NONE
+  /** Refused, and its client left it at that. */
+  REFUSED,
+  /** Refused until its client gave up, dropped or never answered. */
+  NONE;
+
+  boolean isLost() {
+    return this == REFUSED || this == NONE;
+  }
 }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  * @param hottest the requests that touch any of the ten hottest accounts
  * @param worstOfHottest the same for just one of the ten: that with the highest p99
  * @param windows all requests, by the 10-second window in which they were due
+ * @param refusals for each TRYAGAIN, the time since its request was sent
+ * @param timeline the same run, second by second
  */
 public record Figures(
     double seconds,
@@ -23,7 +25,9 @@ public record Figures(
     Spread reads,
     Spread hottest,
     Spread worstOfHottest,
-    List<Spread> windows) {
+    List<Spread> windows,
+    Spread refusals,
+    List<Second> timeline) {
   public static final double P99_LIMIT_MS = 50;
   public static final double P999_LIMIT_MS = 250;
   private static final int PERCENT_OF_WINDOWS = 95;
@@ -34,6 +38,16 @@ public record Figures(
       return p99Ms <= P99_LIMIT_MS;
     }
   }
+
+  /**
+   * One second of a run.
+   *
+   * @param committed the transfers that were acknowledged in it
+   * @param refusals the TRYAGAIN replies that came in it
+   * @param lost of the requests that were due in it, those that had no answer in the end
+   * @param p99Ms of those that had one
+   */
+  public record Second(long committed, long refusals, long lost, double p50Ms, double p99Ms) {}
 
   public double committedPerSecond() {
     return committed / seconds;

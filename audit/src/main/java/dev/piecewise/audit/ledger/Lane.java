@@ -91,7 +91,7 @@ final class Lane implements Pipeline.Listener<Try> {
   }
 
   private Request nextRequest(long intendedNanos) {
-    if (random.nextDouble(1 + Traffic.READS_PER_TRANSFER) >= 1) {
+    if (random.nextDouble(1 + traffic.habits().readsPerTransfer()) >= 1) {
       int account = script.drawAccount(random);
       byte[] command = Resp.encode(List.of("GET", Script.key(account)));
       return Request.read(command, intendedNanos, script.heat(account));
@@ -135,6 +135,7 @@ final class Lane implements Pipeline.Listener<Try> {
         giveUp(request);
       } else if (routes.send(attempt)) {
         awaited.add(attempt);
+        request.unrefused++;
         waits.countTry(request);
       } else {
         return;
@@ -144,6 +145,10 @@ final class Lane implements Pipeline.Listener<Try> {
 
   @Override
   public void replied(Try attempt, Reply reply) {
+    if (reply.refuses()) {
+      refused(attempt);
+      return;
+    }
     if (reply.asksAgain()) {
       cutOff(attempt);
       return;
@@ -154,6 +159,26 @@ final class Lane implements Pipeline.Listener<Try> {
         request.isRead() ? outcomes.judgeRead(reply) : outcomes.record(request.number, reply);
     if (!request.finished) {
       finish(request, answer);
+    }
+  }
+
+  private void refused(Try attempt) {
+    Request request = attempt.request();
+    request.unrefused--;
+    waits.recordRefusal(attempt, System.nanoTime());
+    if (traffic.habits().insists()) {
+      cutOff(attempt);
+    } else if (attempt.isLatest()) {
+      finish(request, Answer.REFUSED);
+    } else {
+      noteIfRefusedForGood(request);
+    }
+  }
+
+  /** If every try was refused, the audit must find no trace of it. */
+  private void noteIfRefusedForGood(Request request) {
+    if (request.finished && request.unrefused == 0 && !request.isRead()) {
+      outcomes.refused(request.number);
     }
   }
 
@@ -171,6 +196,7 @@ final class Lane implements Pipeline.Listener<Try> {
   private void finish(Request request, Answer answer) {
     request.finished = true;
     open--;
+    noteIfRefusedForGood(request);
     waits.record(request, answer, System.nanoTime());
   }
 }

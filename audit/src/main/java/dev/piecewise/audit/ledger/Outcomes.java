@@ -4,7 +4,7 @@ import dev.piecewise.audit.wire.Reply;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What clients were told about each transfer, in two bits. Shared by every lane and every load. */
+/** What clients were told about each transfer, in three bits. Shared by every lane and every load. */
 final class Outcomes {
   private static final Reply COMMITTED = new Reply.Status("COMMITTED");
 
@@ -16,6 +16,7 @@ final class Outcomes {
   private final AtomicLong offered = new AtomicLong();
   private final BitSet committed = new BitSet();
   private final BitSet declined = new BitSet();
+  private final BitSet refused = new BitSet();
 
   Outcomes(Script script, Findings findings) {
     this.script = script;
@@ -47,6 +48,11 @@ final class Outcomes {
     return commit ? Answer.COMMITTED : Answer.DECLINED;
   }
 
+  /** Notes that a transfer will not be sent again, and that no sending of it had any effect. */
+  synchronized void refused(long number) {
+    refused.set(Math.toIntExact(number));
+  }
+
   /** Every account exists, and none is ever below 0. */
   Answer judgeRead(Reply reply) {
     if (Ledger.balanceIn(reply).orElse(-1) >= 0) {
@@ -64,6 +70,7 @@ final class Outcomes {
     BitSet unanswered = Sweep.upTo(offered());
     unanswered.andNot(committed);
     unanswered.andNot(declined);
+    unanswered.andNot(refused);
     return unanswered;
   }
 }

@@ -18,6 +18,9 @@ final class Request {
   /** How often it has been queued for sending. Whatever was planned for an earlier try is void. */
   int tries;
 
+  /** Its tries that were sent, and not answered TRYAGAIN. */
+  int unrefused;
+
   int lastNode = -1;
   boolean finished;
 

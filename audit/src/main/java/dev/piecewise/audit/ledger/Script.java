@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Who pays whom. Each transfer is a function of the seed and its number, so the audit works it out
- * again and a run need remember only two bits of each.
+ * again and a run need remember only three bits of each.
  */
 final class Script {
   static final int HOTTEST = 10;

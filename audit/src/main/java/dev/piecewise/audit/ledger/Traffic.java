@@ -5,16 +5,15 @@ import java.time.Duration;
 /**
  * How much load to offer, and for how long.
  *
- * @param transfersPerSecond offered, not committed; reads come on top, at a quarter of this
+ * @param transfersPerSecond offered, not committed; reads come on top
  * @param warmUp audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
  * @param connections from each lane to each node: this many for transfers, and four times as many
  *     for reads
+ * @param habits how the clients differ from the benchmark's
  */
 public record Traffic(
-    double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {
-  static final double READS_PER_TRANSFER = 0.25;
-
+    double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections, Habits habits) {
   private static final double FIRST_SHARE = 0.02;
   private static final double RAMP_OF_WARM_UP = 0.8;
 
@@ -27,6 +26,11 @@ public record Traffic(
     }
   }
 
+  public Traffic(
+      double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {
+    this(transfersPerSecond, warmUp, measured, lanes, connections, Habits.STANDARD);
+  }
+
   /**
    * Transfers and reads, for one lane. The rate climbs through most of the warm-up: at full rate, a
    * JVM that is still interpreting would leave a backlog for the measured part.
@@ -35,7 +39,8 @@ public record Traffic(
     double rampNanos = RAMP_OF_WARM_UP * (double) warmUp.toNanos();
     double share =
         elapsedNanos >= rampNanos ? 1 : Math.max(FIRST_SHARE, (double) elapsedNanos / rampNanos);
-    return share * transfersPerSecond * (1 + READS_PER_TRANSFER) / lanes;
+    double swell = habits.swell().applyAsDouble((elapsedNanos - warmUp.toNanos()) / 1e9);
+    return share * swell * transfersPerSecond * (1 + habits.readsPerTransfer()) / lanes;
   }
 
   /** Goes on until it is stopped. */

@@ -22,6 +22,8 @@ final class Waits {
   private final List<Histogram> byRank =
       Stream.generate(Waits::histogram).limit(Script.HOTTEST).toList();
   private final List<Histogram> windows = new ArrayList<>();
+  private final Histogram refusals = histogram();
+  private final Timeline timeline;
   private final long[] answers = new long[Answer.values().length];
   private long resends;
 
@@ -33,14 +35,16 @@ final class Waits {
   Waits(long fromNanos, Load.Onlooker onlooker) {
     this.fromNanos = fromNanos;
     this.onlooker = onlooker;
+    this.timeline = new Timeline(fromNanos);
   }
 
   void record(Request request, Answer answer, long nowNanos) {
-    onlooker.finished(request.intendedNanos, nowNanos, answer != Answer.NONE);
+    onlooker.finished(request.intendedNanos, nowNanos, !answer.isLost());
+    timeline.record(request, answer, nowNanos);
     if (request.intendedNanos < fromNanos) {
       return;
     }
-    long micros = answer == Answer.NONE ? NEVER_MICROS : (nowNanos - request.intendedNanos) / 1_000;
+    long micros = answer.isLost() ? NEVER_MICROS : (nowNanos - request.intendedNanos) / 1_000;
     micros = Math.min(micros, NEVER_MICROS);
     answers[answer.ordinal()]++;
     (request.isRead() ? reads : transfers).recordValue(micros);
@@ -53,6 +57,13 @@ final class Waits {
     }
   }
 
+  void recordRefusal(Request.Try attempt, long nowNanos) {
+    timeline.countRefusal(nowNanos);
+    if (nowNanos >= fromNanos) {
+      refusals.recordValue((nowNanos - attempt.sentNanos()) / 1_000);
+    }
+  }
+
   void countTry(Request request) {
     if (request.tries > 1 && request.intendedNanos >= fromNanos) {
       resends++;
@@ -62,6 +73,8 @@ final class Waits {
   void add(Waits other) {
     transfers.add(other.transfers);
     reads.add(other.reads);
+    refusals.add(other.refusals);
+    timeline.add(other.timeline);
     hottest.add(other.hottest);
     for (int rank = 0; rank < byRank.size(); rank++) {
       byRank.get(rank).add(other.byRank.get(rank));
@@ -82,14 +95,16 @@ final class Waits {
         (untilNanos - fromNanos) / 1e9,
         answers[Answer.COMMITTED.ordinal()],
         answers[Answer.DECLINED.ordinal()],
-        answers[Answer.NONE.ordinal()],
+        answers[Answer.NONE.ordinal()] + answers[Answer.REFUSED.ordinal()],
         resends,
         spread(all),
         spread(transfers),
         spread(reads),
         spread(hottest),
         byRank.stream().map(Waits::spread).max(Comparator.comparing(Spread::p99Ms)).orElseThrow(),
-        windows.stream().map(Waits::spread).toList());
+        windows.stream().map(Waits::spread).toList(),
+        spread(refusals),
+        timeline.seconds(untilNanos));
   }
 
   private Histogram window(int index) {

@@ -18,6 +18,11 @@ public sealed interface Reply {
 
   record Sequence(List<Reply> items) implements Reply {}
 
+  /** Whether the service promises that the request had no effect, and never will. */
+  default boolean refuses() {
+    return this instanceof Failure(String text) && text.startsWith("TRYAGAIN");
+  }
+
   /** Whether the service gave no outcome, and asks for the request again. */
   default boolean asksAgain() {
     return this instanceof Failure(String text)

@@ -34,11 +34,6 @@ import picocli.CommandLine.Spec;
           + " audit fails; the report says whether the waits were within their limits."
     })
 public final class BenchCommand implements Callable<Integer> {
-  private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 20_000;
-
-  /** How long a node may take to report its costs. */
-  private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
-
   @Spec private CommandSpec spec;
 
   @Option(names = "--rate", paramLabel = "N", description = "Transfers offered each second.")
@@ -77,6 +72,16 @@ public final class BenchCommand implements Callable<Integer> {
           "From each load thread to each node, for transfers; reads get four times as many.")
   private int connections = 8;
 
+  @Option(
+      names = "--overload",
+      arity = "0..1",
+      fallbackValue = "yielding",
+      paramLabel = "CLIENTS",
+      description =
+          "Climbs from --rate to the peak, offers three times that for --time, and returns to"
+              + " normal. Yielding clients accept a refusal; stubborn ones resend 5 ms later.")
+  private Surge.Clients overload;
+
   @Option(names = "--json", description = "Prints one JSON document.")
   private boolean json;
 
@@ -85,9 +90,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    int lanes = Math.ceilDiv(rate, TRANSFERS_PER_SECOND_FOR_A_LANE);
+    int lanes = Run.lanesFor(rate);
     Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections));
-    BenchReport report;
+    Report report;
     if (target.isGiven()) {
       if (!shape.isBlank()) {
         throw new Exit(Exit.BAD_INPUT, "a running cluster is as it is: give its flags to up.");
@@ -108,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
     return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
 
-  private BenchReport run(ClusterConfig config, Traffic traffic)
+  private Report run(ClusterConfig config, Traffic traffic)
       throws IOException, InterruptedException {
     long chosenSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
     Survey survey = Survey.of(config);
@@ -125,22 +130,17 @@ public final class BenchCommand implements Callable<Integer> {
       ledger.openAccounts();
     }
 
-    progress("Warming up for %d s...".formatted(warmUp.toSeconds()));
-    Figures figures;
-    Costs costs;
-    try (Load load = ledger.offer(traffic)) {
-      load.awaitWarmUp();
-      Survey before = Survey.of(config, OVERLOADED_NODE);
-      progress("Measuring for %d s...".formatted(time.toSeconds()));
-      figures = load.await();
-      costs = Costs.between(before, Survey.of(config, OVERLOADED_NODE), figures.committed());
-    }
-
-    progress("Auditing...");
     var setting =
         new BenchReport.Setting(
             config.nodes().size(), config.shards(), accounts, zipf, chosenSeed, rate);
-    return new BenchReport(setting, figures, costs, ledger.audit());
+    var run = new Run(config, ledger, setting, this::progress);
+    progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
+    if (overload != null) {
+      return new Surge(run, traffic).offer(overload);
+    }
+    Run.Measured measured = run.measure(traffic);
+    progress("Auditing...");
+    return new BenchReport(setting, measured.figures(), measured.costs(), ledger.audit());
   }
 
   private void progress(String line) {

@@ -13,10 +13,16 @@ record BenchReport(
     boolean auditPassed,
     Figures figures,
     Costs costs,
-    Verdict audit) {
+    Verdict audit) implements Report {
   /** What was run. */
   record Setting(
-      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond) {}
+      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond) {
+ void print(PrintWriter out) {
+    out.printf(
+        "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
+        shards, nodes, accounts, zipf, seed);
+}
+}
 
   BenchReport(Setting setting, Figures figures, Costs costs, Verdict audit) {
     this(
@@ -29,10 +35,9 @@ record BenchReport(
         audit);
   }
 
-  void print(PrintWriter out) {
-    out.printf(
-        "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
-        setting.shards, setting.nodes, setting.accounts, setting.zipf, setting.seed);
+  @Override
+  public void print(PrintWriter out) {
+    setting.print(out);
     out.printf(
         "Offered %,.0f transfers/s for %.0f s: %,d committed, %,d declined."
             + " Requests unanswered: %,d. Resends: %,d.%n%n",
@@ -43,7 +48,7 @@ record BenchReport(
         figures.unanswered(),
         figures.resends());
     printWaits(out);
-    printCosts(out);
+    costs.print(out);
     printAudit(audit, out);
     out.printf(
         "%,.0f committed transfers/s, %s the limits (p99 %.0f ms, p99.9 %.0f ms).%n",
@@ -70,20 +75,6 @@ record BenchReport(
     out.printf(
         "  %-20s %,12d %9.1f %9.1f %9.1f %9.1f%n",
         label, waits.count(), waits.p50Ms(), waits.p99Ms(), waits.p999Ms(), waits.longestMs());
-  }
-
-  private void printCosts(PrintWriter out) {
-    out.printf(
-        "For each commit the nodes used %,.0f microseconds of CPU and wrote %,.0f bytes.%n"
-            + "They hold %,d MiB, and the largest peaked at %,d MiB. Leader changes: %d.%n",
-        costs.cpuMicrosPerCommit(),
-        costs.writtenBytesPerCommit(),
-        costs.residentBytes() >> 20,
-        costs.largestPeakResidentBytes() >> 20,
-        costs.leaderChanges());
-    if (costs.nodesMissed() > 0) {
-      out.printf("That leaves out %d nodes, which were down or restarted.%n", costs.nodesMissed());
-    }
   }
 
   static void printAudit(Verdict audit, PrintWriter out) {

@@ -1,5 +1,6 @@
 package dev.piecewise.cli.bench;
 
+import java.io.PrintWriter;
 import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.store.server.node.NodeReport;
 import java.util.List;
@@ -32,6 +33,20 @@ record Costs(
         steady.stream().mapToLong(node -> node.usage().peakResidentBytes()).max().orElse(0),
         growth(before, steady, NodeReport::elections),
         after.config().nodes().size() - steady.size());
+  }
+
+  void print(PrintWriter out) {
+    out.printf(
+        "For each commit the nodes used %,.0f microseconds of CPU and wrote %,.0f bytes.%n"
+            + "They hold %,d MiB, and the largest peaked at %,d MiB. Leader changes: %d.%n",
+        cpuMicrosPerCommit,
+        writtenBytesPerCommit,
+        residentBytes >> 20,
+        largestPeakResidentBytes >> 20,
+        leaderChanges);
+    if (nodesMissed > 0) {
+      out.printf("That leaves out %d nodes, which were down or restarted.%n", nodesMissed);
+    }
   }
 
   private static long growth(

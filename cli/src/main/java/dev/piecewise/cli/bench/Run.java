@@ -1,0 +1,40 @@
+package dev.piecewise.cli.bench;
+
+import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.Ledger;
+import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.Traffic;
+import dev.piecewise.cli.cluster.Survey;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * A ledger that is ready for load.
+ *
+ * @param progress takes a line for whoever is watching
+ */
+record Run(
+    ClusterConfig config, Ledger ledger, BenchReport.Setting setting, Consumer<String> progress) {
+  private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 20_000;
+
+  /** How long a node may take to report its costs. */
+  private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
+
+  record Measured(Figures figures, Costs costs) {}
+
+  static int lanesFor(double transfersPerSecond) {
+    return (int) Math.ceil(transfersPerSecond / TRANSFERS_PER_SECOND_FOR_A_LANE);
+  }
+
+  Measured measure(Traffic traffic) throws IOException, InterruptedException {
+    try (Load load = ledger.offer(traffic)) {
+      load.awaitWarmUp();
+      Survey before = Survey.of(config, OVERLOADED_NODE);
+      Figures figures = load.await();
+      Survey after = Survey.of(config, OVERLOADED_NODE);
+      return new Measured(figures, Costs.between(before, after, figures.committed()));
+    }
+  }
+}
