@@ -168,7 +168,7 @@ final class Lane implements Pipeline.Listener<Try> {
     waits.recordRefusal(attempt, System.nanoTime());
     if (traffic.habits().insists()) {
       cutOff(attempt);
-    } else if (attempt.isLatest()) {
+    } else if (!request.finished) {
       finish(request, Answer.REFUSED);
     } else {
       noteIfRefusedForGood(request);

@@ -32,6 +32,7 @@ final class Ballot implements Round {
 
   private boolean withdrawn;
   private int readBytes;
+  private long resultBytes;
 
   /** Null unless the values read are too many to keep. */
   private Vote.Declined tooLarge;
@@ -77,6 +78,7 @@ final class Ballot implements Round {
       return Optional.empty();
     }
     votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(part, yes) : vote);
+    resultBytes += votes.get(part).resultBytes();
     if (vote instanceof Vote.No) {
       announce(false, routes, context);
       return Optional.of(reply);
@@ -121,6 +123,11 @@ final class Ballot implements Round {
   @Override
   public boolean mayWrite() {
     return writes && votes.stream().noneMatch(Vote.Declined.class::isInstance);
+  }
+
+  @Override
+  public long resultBytes() {
+    return resultBytes;
   }
 
   @Override

@@ -23,13 +23,15 @@ public final class Coordinator implements Machine<Object> {
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts = new Attempts();
+  private final Gate gate;
   private final Jobs jobs;
   private boolean ticking;
 
   public Coordinator(ShardMap map, Settings settings) {
     this.settings = settings;
     this.routes = new Routes(map, settings);
-    this.jobs = new Jobs(routes, attempts, settings);
+    this.gate = new Gate(routes, settings);
+    this.jobs = new Jobs(routes, attempts, gate, settings);
   }
 
   /**
@@ -47,12 +49,12 @@ public final class Coordinator implements Machine<Object> {
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
-      case Store.Request request -> jobs.admit(request, context);
+      case Store.Request request -> offer(request, context);
       case Shard.Reply reply -> hear(reply, context);
       case ShardMap map -> adopt(routes.map().with(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);
     }
-    tickWhileBusy(context);
+    moveOn(context);
   }
 
   @Override
@@ -60,7 +62,15 @@ public final class Coordinator implements Machine<Object> {
     ticking = false;
     routes.tick(context);
     jobs.tick(context);
-    tickWhileBusy(context);
+    gate.tick(context);
+    moveOn(context);
+  }
+
+  private void offer(Store.Request request, Context context) {
+    Pass pass = gate.offer(request, context);
+    if (pass != null) {
+      jobs.admit(pass, context);
+    }
   }
 
   private void hear(Shard.Reply reply, Context context) {
@@ -91,8 +101,12 @@ public final class Coordinator implements Machine<Object> {
     }
   }
 
-  private void tickWhileBusy(Context context) {
-    boolean busy = jobs.size() > 0 || routes.needTicks();
+  /** Follows every input: begins whatever there is room for now, and ticks while there is work. */
+  private void moveOn(Context context) {
+    for (Pass pass = gate.next(context); pass != null; pass = gate.next(context)) {
+      jobs.admit(pass, context);
+    }
+    boolean busy = jobs.size() > 0 || gate.hasQueue() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());
     } else if (ticking && !busy) {

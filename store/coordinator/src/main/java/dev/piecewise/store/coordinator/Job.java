@@ -8,8 +8,7 @@ import dev.piecewise.store.contracts.store.Store;
 final class Job {
   static final int NO_SLOT = -1;
 
-  final Ref<Store.Reply> client;
-  final long tag;
+  final Pass pass;
   final Errand errand;
 
   /** The same for every attempt, so that a job which keeps losing conflicts comes to win them. */
@@ -26,12 +25,14 @@ final class Job {
 
   int conflicts;
 
+  /** What the votes of its round have read so far. */
+  long resultBytes;
+
   /** While parked: a slot whose route must be open first, or none if it waits for a tick. */
   int awaitedSlot = NO_SLOT;
 
-  Job(Store.Request request, Errand errand, Age age) {
-    this.client = request.client();
-    this.tag = request.tag();
+  Job(Pass pass, Errand errand, Age age) {
+    this.pass = pass;
     this.errand = errand;
     this.age = age;
   }

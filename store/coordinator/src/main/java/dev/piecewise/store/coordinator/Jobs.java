@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import java.util.Optional;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -21,9 +22,13 @@ final class Jobs {
   /** With so many slow jobs here, clients are likely to be resending everywhere. */
   private static final int TELLING_SLOW_JOBS = 8;
 
+  /** Small reads do not pay for the memory that large ones have taken. */
+  private static final int LIGHT_RESULT_BYTES = 4 << 10;
+
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts;
+  private final Gate gate;
 
   /** By the number of the round's attempt. */
   private final Map<Long, Job> running = new LinkedHashMap<>();
@@ -31,7 +36,11 @@ final class Jobs {
   private final List<Job> parked = new ArrayList<>();
   private boolean twinsAreLikely;
 
-  Jobs(Routes routes, Attempts attempts, Settings settings) {
+  private int parkedSeats;
+  private long resultBytes;
+
+  Jobs(Routes routes, Attempts attempts, Gate gate, Settings settings) {
+    this.gate = gate;
     this.attempts = attempts;
     this.routes = routes;
     this.settings = settings;
@@ -41,17 +50,12 @@ final class Jobs {
     return running.size() + parked.size();
   }
 
-  void admit(Store.Request request, Context context) {
-    if (size() >= settings.maxOpen()) {
-      context.mark("refused: too much work");
-      context.send(request.client(), new Store.Reply(request.tag(), new Answer.TryAgain()));
-      return;
-    }
-    Errand errand = Errand.of(request.command(), settings);
+  void admit(Pass pass, Context context) {
+    Errand errand = Errand.of(pass.request.command(), settings);
     if (twinsAreLikely) {
       errand.expectTwin();
     }
-    start(new Job(request, errand, attempts.age(context)), context);
+    start(new Job(pass, errand, attempts.age(context)), context);
   }
 
   private void start(Job job, Context context) {
@@ -65,12 +69,13 @@ final class Jobs {
     List<Round.Call> calls = round.unanswered();
     for (Round.Call call : calls) {
       Route route = routes.of(call.slot());
-      if (route.isDown()) {
+      if (route.isDown() || (!route.isOpen() && parkedSeats >= settings.door().seats())) {
         context.mark("refused: shard is down");
         giveUp(job, false, context);
         return;
       }
       if (!route.isOpen()) {
+        gate.leave(job.pass);
         park(job, call.slot());
         return;
       }
@@ -84,8 +89,28 @@ final class Jobs {
 
   void hear(Attempt attempt, Shard.Reply reply, Context context) {
     Job job = running.get(attempt.number());
-    if (job != null && job.round.attempt().equals(attempt)) {
-      job.round.hear(reply, routes, context).ifPresent(whole -> conclude(job, whole, context));
+    if (job == null || !job.round.attempt().equals(attempt)) {
+      return;
+    }
+    Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
+    if (reply instanceof Shard.Voted voted) {
+      gate.heard(voted.slot(), job.roundTicks);
+    }
+    if (whole.isPresent()) {
+      conclude(job, whole.get(), context);
+    } else {
+      weighResults(job, context);
+    }
+  }
+
+  /** Each shard bounds what it reads for a round, but there are many shards and many rounds. */
+  private void weighResults(Job job, Context context) {
+    long more = job.round.resultBytes() - job.resultBytes;
+    job.resultBytes += more;
+    resultBytes += more;
+    if (more > LIGHT_RESULT_BYTES && resultBytes > settings.door().resultBytes()) {
+      context.mark("dropped a round that read too much");
+      giveUp(job, endRound(job).mayWrite(), context);
     }
   }
 
@@ -139,14 +164,23 @@ final class Jobs {
       giveUp(job, endRound(job).mayWrite(), context);
     } else if (overdueTicks == 0) {
       withdraw(job, context);
-    } else if (job.roundTicks >= settings.quietTicks()) {
-      List<Round.Call> calls = job.round.unanswered();
-      calls.forEach(call -> routes.noteSilence(call.slot(), context));
-      int periods = job.roundTicks / settings.resendTicks();
-      if (job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1) {
-        context.mark("resent");
-        send(calls, context);
-      }
+    } else if (job.roundTicks >= settings.quietTicks() + 2 * gate.delay()) {
+      // When every answer is slow, silence says less, and asking again would only add to the work.
+      chase(job, context);
+    }
+  }
+
+  private void chase(Job job, Context context) {
+    List<Round.Call> calls = job.round.unanswered();
+    calls.forEach(call -> routes.noteSilence(call.slot(), context));
+    int periods = job.roundTicks / settings.resendTicks();
+    if (job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1) {
+      context.mark("resent");
+      send(calls, context);
+    }
+    if (periods > 0 && calls.stream().anyMatch(call -> !routes.of(call.slot()).isOpen())) {
+      // What waits for a shard that is away must not keep out the work for the others.
+      gate.leave(job.pass);
     }
   }
 
@@ -198,6 +232,7 @@ final class Jobs {
   private void park(Job job, int awaitedSlot) {
     job.awaitedSlot = awaitedSlot;
     parked.add(job);
+    parkedSeats += job.pass.seats;
   }
 
   private void startParked(Context context) {
@@ -206,6 +241,7 @@ final class Jobs {
     for (Job job : waiting) {
       if (job.ticks >= settings.patienceTicks() || hasWaited(job)) {
         job.awaitedSlot = Job.NO_SLOT;
+        parkedSeats -= job.pass.seats;
         start(job, context);
       } else {
         parked.add(job);
@@ -225,6 +261,8 @@ final class Jobs {
     Round round = job.round;
     running.remove(round.attempt().number());
     job.round = null;
+    resultBytes -= job.resultBytes;
+    job.resultBytes = 0;
     return round;
   }
 
@@ -234,14 +272,15 @@ final class Jobs {
     }
   }
 
-  private static void giveUp(Job job, boolean roundMayWrite, Context context) {
+  private void giveUp(Job job, boolean roundMayWrite, Context context) {
     boolean inDoubt = roundMayWrite || job.errand.hasWritten();
     context.mark(inDoubt ? "gave up in doubt" : "gave up cleanly");
     answer(job, inDoubt ? new Answer.InDoubt() : new Answer.TryAgain(), context);
   }
 
-  private static void answer(Job job, Answer answer, Context context) {
+  private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
-    context.send(job.client, new Store.Reply(job.tag, answer));
+    gate.leave(job.pass);
+    context.send(job.pass.request.client(), new Store.Reply(job.pass.request.tag(), answer));
   }
 }

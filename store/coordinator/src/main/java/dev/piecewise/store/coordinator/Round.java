@@ -51,6 +51,11 @@ interface Round {
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();
 
+  /** The weight of the results that it keeps until it has them all. */
+  default long resultBytes() {
+    return 0;
+  }
+
   /** From now on, asks the shards that have not voted to refuse. */
   void withdraw(Context context);
 

@@ -6,7 +6,6 @@ import java.time.Duration;
  * A coordinator's limits and pace. Waits are counted in ticks of one timer, which runs only while
  * there is work, so a transaction sets no timer of its own.
  *
- * @param maxOpen requests beyond this many are answered {@code TryAgain}
  * @param eagerRetries how many conflicts are retried at once; later ones wait for a tick
  * @param quietTicks silence after which a shard's replicas are asked who leads
  * @param resendTicks silence after which a request is sent again; it doubles each time
@@ -17,7 +16,7 @@ import java.time.Duration;
  */
 public record Settings(
     Duration tick,
-    int maxOpen,
+    Door door,
     int eagerRetries,
     int quietTicks,
     int resendTicks,
@@ -26,8 +25,42 @@ public record Settings(
     int withdrawTicks,
     int pageKeys) {
 
+  /**
+   * How much work is let in. It is counted in seats: one for a small request, and more for one that
+   * is wide or heavy.
+   *
+   * @param seats the most that may be under way, and the most that may wait for a shard's leader
+   * @param leastSeats a window never shrinks below this
+   * @param waitingSeats requests that would make the queues longer are answered {@code TryAgain}
+   * @param resultBytes the most that unfinished rounds may have read between them
+   * @param samples how many delays a window is judged by; with none, windows never shrink
+   * @param periodTicks how often it is judged
+   * @param latePeriods how many periods in a row must be late before it first shrinks
+   * @param slackTicks how much later than at their best answers may come
+   * @param standingTicks a queue that lasts so long is no burst, and is cut short
+   * @param holdTicks how long a request that is not patient then waits
+   */
+  public record Door(
+      int seats,
+      int leastSeats,
+      int waitingSeats,
+      long resultBytes,
+      int samples,
+      int periodTicks,
+      int latePeriods,
+      int slackTicks,
+      int standingTicks,
+      int holdTicks) {
+    static final Door PRODUCTION = new Door(8_192, 4, 32_768, 64 << 20, 128, 10, 3, 2, 50, 2);
+
+    /** So many seats, and no queue. */
+    public static Door fixed(int seats) {
+      return new Door(seats, seats, 0, PRODUCTION.resultBytes, 0, 1, 1, 0, 1, 1);
+    }
+  }
+
   /** Patient enough that a client does not notice a change of leader. */
   public static Settings production() {
-    return new Settings(Duration.ofMillis(10), 8192, 4, 3, 10, 200, 400, 100, 1000);
+    return new Settings(Duration.ofMillis(10), Door.PRODUCTION, 4, 3, 10, 200, 400, 100, 1000);
   }
 }

@@ -116,7 +116,7 @@ class CoordinatorTest {
 
   @Test
   void workBeyondTheLimitIsRefused() {
-    for (int count = 0; count <= Rig.SETTINGS.maxOpen(); count++) {
+    for (int count = 0; count <= Rig.SETTINGS.door().seats() + Rig.SETTINGS.door().waitingSeats(); count++) {
       rig.ask(TRANSFER);
     }
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());

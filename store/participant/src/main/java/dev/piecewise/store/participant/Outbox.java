@@ -104,7 +104,7 @@ final class Outbox {
     open.letters.add(new Letter<>(to, message));
     letters++;
     if (message instanceof Shard.Voted voted) {
-      weigh(Stored.bytesOf(voted.vote()));
+      weigh(voted.vote().resultBytes());
     }
   }
 

@@ -56,7 +56,7 @@ public sealed interface Stored extends Table.Sized {
   record Cast(Vote vote) implements Stored {
     @Override
     public int approximateBytes() {
-      return bytesOf(vote);
+      return OVERHEAD_BYTES + vote.resultBytes();
     }
   }
 
@@ -88,18 +88,6 @@ public sealed interface Stored extends Table.Sized {
 
   /** How many keys have a value. */
   record Census(long keys) implements Stored {}
-
-  /** About how much memory a vote takes. */
-  static int bytesOf(Vote vote) {
-    int bytes = OVERHEAD_BYTES;
-    if (vote instanceof Vote.Yes(List<Result> results)) {
-      for (Result result : results) {
-        bytes +=
-            result instanceof Result.Value read ? read.value().orElse(Bytes.EMPTY).length() : 1;
-      }
-    }
-    return bytes;
-  }
 
   /**
    * The slots that the shard owns. Without this row it has those of the founding map, if any.
@@ -141,16 +129,7 @@ public sealed interface Stored extends Table.Sized {
   static int bytesOf(Part part) {
     int bytes = OVERHEAD_BYTES;
     for (Op op : part.ops()) {
-      Bytes operand =
-          switch (op) {
-            case Op.Set set -> set.value();
-            case Op.SetIfAbsent set -> set.value();
-            case Op.SetIfPresent set -> set.value();
-            case Op.Append append -> append.tail();
-            case Op.IfEquals test -> test.value();
-            default -> Bytes.EMPTY;
-          };
-      bytes += OVERHEAD_BYTES + op.key().length() + operand.length();
+      bytes += OVERHEAD_BYTES + op.bytes();
     }
     return bytes;
   }

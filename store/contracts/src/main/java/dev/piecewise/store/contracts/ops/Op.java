@@ -6,6 +6,20 @@ import dev.piecewise.machine.Bytes;
 public sealed interface Op {
   Bytes key();
 
+  /** The bytes of its key, and of its value if it has one. */
+  default int bytes() {
+    Bytes value =
+        switch (this) {
+          case Set set -> set.value();
+          case SetIfAbsent set -> set.value();
+          case SetIfPresent set -> set.value();
+          case Append append -> append.tail();
+          case IfEquals test -> test.value();
+          default -> Bytes.EMPTY;
+        };
+    return key().length() + value.length();
+  }
+
   /** Gives a {@link Result.Value}. */
   record Get(Bytes key) implements Op {}
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.shard;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Result;
 import java.util.List;
@@ -13,6 +14,17 @@ import java.util.List;
  * place in the serial order.
  */
 public sealed interface Vote {
+  /** About how many bytes its results take. */
+  default int resultBytes() {
+    int bytes = 0;
+    if (this instanceof Yes(List<Result> results)) {
+      for (Result result : results) {
+        bytes += result instanceof Result.Value(var value) ? value.orElse(Bytes.EMPTY).length() : 1;
+      }
+    }
+    return bytes;
+  }
+
   /** Every operation holds, with these results, and the id is free. */
   record Yes(List<Result> results) implements Vote {
     public Yes {

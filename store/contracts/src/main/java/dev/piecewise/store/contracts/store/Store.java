@@ -17,8 +17,17 @@ public final class Store {
 
   private Store() {}
 
-  /** The client chooses {@code tag}, and may use it again once it has the reply. */
-  public record Request(Ref<Reply> client, long tag, Command command) {}
+  /**
+   * The client chooses {@code tag}, and may use it again once it has the reply.
+   *
+   * @param patient whether it would rather wait than be refused, when there is too much work. That
+   *     is for clients that ask no more until they are answered. It is a wish, not a promise
+   */
+  public record Request(Ref<Reply> client, long tag, Command command, boolean patient) {
+    public Request(Ref<Reply> client, long tag, Command command) {
+      this(client, tag, command, false);
+    }
+  }
 
   public record Reply(long tag, Answer answer) {}
 }

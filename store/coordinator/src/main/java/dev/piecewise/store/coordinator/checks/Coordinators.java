@@ -19,13 +19,13 @@ public final class Coordinators {
   private static final Duration TICK = Duration.ofMillis(250);
 
   /** Withdraws at the first tick, and is in doubt at the second. */
-  public static final Settings HASTY = new Settings(TICK, 2, 0, 1, 1, 1, 1, 1, 9);
+  public static final Settings HASTY = new Settings(TICK, Settings.Door.fixed(2), 0, 1, 1, 1, 1, 1, 9);
 
   /** The same, but it retries one conflict. */
-  static final Settings RETRYING = new Settings(TICK, 2, 1, 1, 1, 1, 1, 1, 9);
+  static final Settings RETRYING = new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
-  public static final Settings PATIENT = new Settings(TICK, 4, 2, 1, 1, 3, 5, 2, 9);
+  public static final Settings PATIENT = new Settings(TICK, Settings.Door.fixed(4), 2, 1, 1, 3, 5, 2, 9);
 
   private Coordinators() {}
 

@@ -17,24 +17,10 @@ public final class Limits {
 
   private Limits() {}
 
-  /** The bytes of an operation's key and value. */
-  public static long bytesOf(Op op) {
-    Bytes value =
-        switch (op) {
-          case Op.Set set -> set.value();
-          case Op.SetIfAbsent set -> set.value();
-          case Op.SetIfPresent set -> set.value();
-          case Op.Append append -> append.tail();
-          case Op.IfEquals test -> test.value();
-          default -> Bytes.EMPTY;
-        };
-    return (long) op.key().length() + value.length();
-  }
-
   public static long bytesOf(List<? extends Op> ops) {
     long bytes = 0;
     for (Op op : ops) {
-      bytes += bytesOf(op);
+      bytes += op.bytes();
     }
     return bytes;
   }

@@ -45,6 +45,7 @@ public final class Connection implements Machine<Object> {
   private Job job;
 
   private boolean jobAwaitsAnswer;
+  private boolean patient;
 
   public Connection(
       Ref<Line.Output> socket, Ref<Store.Request> coordinator, ConnectionSettings settings) {
@@ -57,7 +58,10 @@ public final class Connection implements Machine<Object> {
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
-      case Line.Calls(List<Call> calls) -> waiting.addAll(calls);
+      case Line.Calls calls -> {
+        waiting.addAll(calls.calls());
+        patient = calls.patient();
+      }
       case Line.Room _ -> outbox.gotRoom();
       case Store.Reply(long tag, Answer answer) when tag != JOB_TAG ->
           concurrent.finish(tag, Answers.ofTransaction(answer), outbox::add);
@@ -94,7 +98,9 @@ public final class Connection implements Machine<Object> {
 
   private boolean mayBeginNext() {
     boolean alongside = waiting.peekFirst() instanceof Call.Concurrent;
-    return !waiting.isEmpty() && concurrent.size() < (alongside ? settings.concurrentCalls() : 1);
+    // A patient client's calls wait here, and a hasty one's where they can be refused.
+    int most = patient ? settings.patientCalls() : settings.concurrentCalls();
+    return !waiting.isEmpty() && concurrent.size() < (alongside ? most : 1);
   }
 
   private void begin(Call call, Context context) {
@@ -166,6 +172,7 @@ public final class Connection implements Machine<Object> {
   }
 
   private void ask(long tag, Command command, Context context) {
-    context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command));
+    boolean waits = patient || tag == JOB_TAG;
+    context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, waits));
   }
 }

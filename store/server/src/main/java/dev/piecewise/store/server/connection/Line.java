@@ -18,7 +18,11 @@ public final class Line {
 
   public sealed interface Input {}
 
-  public record Calls(List<Call> calls) implements Input {}
+  /**
+   * @param patient whether the client seems to prefer waiting to a refusal of its TXN calls. All
+   *     other calls are patient, since a connection runs only one at a time
+   */
+  public record Calls(List<Call> calls, boolean patient) implements Input {}
 
   /** Answers {@link AwaitRoom}. */
   public record Room() implements Input {}

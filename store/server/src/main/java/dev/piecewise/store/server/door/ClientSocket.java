@@ -56,6 +56,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final Backlog backlog = new Backlog();
+  private final Temper temper = new Temper();
 
   private boolean inputEnded;
   private boolean answeringItself;
@@ -106,7 +107,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf out = channel.alloc().ioBuffer();
     for (Line.Output output : outputs) {
       switch (output) {
-        case Line.Replied(Reply reply) -> answer(reply, out);
+        case Line.Replied(Reply reply) -> {
+          temper.answered();
+          answer(reply, out);
+        }
         case Line.AwaitRoom _ -> owesRoom = true;
       }
     }
@@ -141,7 +145,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void proceed() {
     List<Call> calls = backlog.takeCalls();
     if (!calls.isEmpty()) {
-      connection.accept(new Line.Calls(calls));
+      connection.accept(new Line.Calls(calls, temper.sent(calls.size())));
     }
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;

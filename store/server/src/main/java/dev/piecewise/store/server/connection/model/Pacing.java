@@ -45,7 +45,7 @@ public final class Pacing implements Monitor {
   }
 
   private void sent(Object message) {
-    if (message instanceof Store.Request(_, _, Command command)) {
+    if (message instanceof Store.Request(_, _, Command command, _)) {
       boolean exclusive =
           !(command instanceof Command.RunOnce || command instanceof Command.Status);
       Require.that(open == 0 || !(exclusive || openIsExclusive), "only TXN calls run together");
