@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.store.coordinator.Window.Measure;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -22,8 +23,7 @@ import java.util.TreeMap;
  * waits there is in nobody else's way.
  */
 final class Gate {
-  private static final int LOWER_QUARTILE = 4;
-  private static final int MEDIAN = 2;
+  private static final int LONGEST_SAMPLE_MILLIS = 1_000;
 
   private final Settings settings;
   private final Routes routes;
@@ -39,7 +39,7 @@ final class Gate {
   Gate(Routes routes, Settings settings) {
     this.routes = routes;
     this.settings = settings;
-    main = new Turnstile(settings, new Window(settings.door(), LOWER_QUARTILE, Window.UNKNOWN));
+    main = new Turnstile(settings, new Window(settings.door(), Measure.QUICKER_ANSWERS, Window.UNKNOWN));
     onlyMain = List.of(main);
   }
 
@@ -48,8 +48,8 @@ final class Gate {
   }
 
   /** How many ticks shards have lately taken over their quicker answers. */
-  int delay() {
-    return main.window.delay();
+  int delayTicks() {
+    return (int) (main.window.delayMillis() / settings.tick().toMillis());
   }
 
   /** Returns a pass if the request may begin now. If not, it may yet come from {@link #next}. */
@@ -95,21 +95,27 @@ final class Gate {
     pass.seatedAt = null;
   }
 
-  /** Notes how long the owner of a slot took to vote. */
-  void heard(int slot, int delayTicks) {
-    main.window.sample(delayTicks);
-    boolean late = main.window.isLate(delayTicks);
+  /** The time, for {@link #heard}. Windows that take no samples need no clock. */
+  long nowMillis(Context context) {
+    return settings.door().samples() == 0 ? 0 : context.clockMillis();
+  }
+
+  /** Notes how long the owner of a slot took to vote. A jump of the clock spoils a few samples. */
+  void heard(int slot, long askedAtMillis, Context context) {
+    int millis = Math.clamp(nowMillis(context) - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
+    main.window.sample(millis);
+    boolean late = main.window.isLate(millis, Measure.USUAL_ANSWERS);
     if (!late && slowShards.isEmpty()) {
       return;
     }
     int shard = shardOf(slot);
     if (late && !slowShards.containsKey(shard)) {
-      var window = new Window(settings.door(), MEDIAN, main.window.best());
+      var window = new Window(settings.door(), Measure.USUAL_ANSWERS, main.window.bestMillis());
       slowShards.put(shard, new Turnstile(settings, window));
     }
     Turnstile turnstile = slowShards.get(shard);
     if (turnstile != null) {
-      turnstile.window.sample(delayTicks);
+      turnstile.window.sample(millis);
     }
   }
 
@@ -126,6 +132,7 @@ final class Gate {
 
   private void tick(Turnstile turnstile, Context context) {
     turnstile.tick(
+        main.isOverloaded(),
         pass -> {
           waitingSeats -= pass.seats;
           refuse(pass, turnstile == main ? "refused: overload" : "refused: slow shard", context);

@@ -23,6 +23,7 @@ final class Job {
   /** Since the round began or was withdrawn. */
   int roundTicks;
 
+  long askedAtMillis;
   int conflicts;
 
   /** What the votes of its round have read so far. */

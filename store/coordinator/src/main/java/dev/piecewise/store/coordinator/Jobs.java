@@ -82,6 +82,7 @@ final class Jobs {
     }
     attempts.used(attempt);
     job.round = round;
+    job.askedAtMillis = gate.nowMillis(context);
     job.roundTicks = 0;
     running.put(attempt.number(), job);
     send(calls, context);
@@ -94,7 +95,7 @@ final class Jobs {
     }
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
-      gate.heard(voted.slot(), job.roundTicks);
+      gate.heard(voted.slot(), job.askedAtMillis, context);
     }
     if (whole.isPresent()) {
       conclude(job, whole.get(), context);
@@ -164,7 +165,7 @@ final class Jobs {
       giveUp(job, endRound(job).mayWrite(), context);
     } else if (overdueTicks == 0) {
       withdraw(job, context);
-    } else if (job.roundTicks >= settings.quietTicks() + 2 * gate.delay()) {
+    } else if (job.roundTicks >= settings.quietTicks() + 2 * gate.delayTicks()) {
       // When every answer is slow, silence says less, and asking again would only add to the work.
       chase(job, context);
     }

@@ -36,7 +36,7 @@ public record Settings(
    * @param samples how many delays a window is judged by; with none, windows never shrink
    * @param periodTicks how often it is judged
    * @param latePeriods how many periods in a row must be late before it first shrinks
-   * @param slackTicks how much later than at their best answers may come
+   * @param slackMillis how much later than at their best answers may come
    * @param standingTicks a queue that lasts so long is no burst, and is cut short
    * @param holdTicks how long a request that is not patient then waits
    */
@@ -48,10 +48,10 @@ public record Settings(
       int samples,
       int periodTicks,
       int latePeriods,
-      int slackTicks,
+      int slackMillis,
       int standingTicks,
       int holdTicks) {
-    static final Door PRODUCTION = new Door(8_192, 4, 32_768, 64 << 20, 128, 10, 3, 2, 50, 2);
+    static final Door PRODUCTION = new Door(8_192, 4, 32_768, 64 << 20, 128, 10, 3, 15, 30, 2);
 
     /** So many seats, and no queue. */
     public static Door fixed(int seats) {

@@ -54,12 +54,19 @@ final class Turnstile {
     return pass;
   }
 
-  void tick(Consumer<Pass> refuse) {
+  boolean isOverloaded() {
+    return standingTicks >= settings.door().standingTicks();
+  }
+
+  /**
+   * @param shedding whether to cut the queue short even if it is new. A connection replies in order,
+   *     so one request that waits holds up the refusals behind it
+   */
+  void tick(boolean shedding, Consumer<Pass> refuse) {
     Settings.Door door = settings.door();
-    window.tick();
+    window.tick((int) settings.tick().toMillis());
     standingTicks = Math.clamp(standingTicks + (hasQueue() ? 1 : -1), 0, 2 * door.standingTicks());
     patient.tick(settings.patienceTicks(), refuse);
-    boolean stands = standingTicks >= door.standingTicks();
-    hasty.tick(stands ? door.holdTicks() : settings.patienceTicks(), refuse);
+    hasty.tick(shedding || isOverloaded() ? door.holdTicks() : settings.patienceTicks(), refuse);
   }
 }

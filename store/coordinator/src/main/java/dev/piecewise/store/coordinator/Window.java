@@ -12,39 +12,59 @@ import java.util.List;
 final class Window {
   static final int UNKNOWN = -1;
 
-  /** So many times smaller, a window would have shortened any queue that it had caused. */
-  private static final int TELLING_CUT = 3;
+  /** What a window minds. */
+  enum Measure {
+    /** The lower quartile, which no one shard can raise. */
+    QUICKER_ANSWERS(4, 1),
+    /** The median, with twice the slack, so that it stands out from a general slowness. */
+    USUAL_ANSWERS(2, 2);
+
+    private final int oneIn;
+    private final int slacks;
+
+    Measure(int oneIn, int slacks) {
+      this.oneIn = oneIn;
+      this.slacks = slacks;
+    }
+  }
+
+  /** Each cut in a row is deeper than the last, down to a half. */
+  private static final int DEEPEST_CUT_EIGHTHS = 4;
+
+  /** How often a window that holds work back doubts that delays have to be so long. */
+  private static final int PERIODS_BETWEEN_DOUBTS = 8;
 
   private final Settings.Door settings;
-
-  /** One in so many delays is at most the typical one. */
-  private final int share;
-
+  private final Measure measure;
   private int limit;
   private int inUse;
 
-  /** The typical delay in the last period, and the lowest that it has been. In ticks. */
-  private int delay;
+  /** The delay in the last period, and what it would be without any queue. */
+  private int delayMillis;
 
-  private int best;
+  private int bestMillis;
+
+  /** The most seats that were given back in one period, lately. */
+  private int turnover;
 
   private int latePeriods;
+  private int tightPeriods;
 
-  /** Null unless answers have stayed late ever since the window was this large. */
-  private Trial trial;
+  /** Null unless answers have been late in every period since the window was last cut. */
+  private Cuts cuts;
 
   // What the current period has seen. It begins with its first sample.
   private final List<Integer> samples = new ArrayList<>();
   private int ticks;
-  private int seatsReturned;
+  private int givenBack;
   private int mostInUse;
 
-  private record Trial(int limit, int delay) {}
+  private record Cuts(int count, int firstLimit, int leastDelayMillis) {}
 
-  Window(Settings.Door settings, int share, int best) {
+  Window(Settings.Door settings, Measure measure, int bestMillis) {
     this.settings = settings;
-    this.share = share;
-    this.best = best;
+    this.measure = measure;
+    this.bestMillis = bestMillis;
     limit = settings.seats();
   }
 
@@ -57,16 +77,17 @@ final class Window {
     return limit == settings.seats() && latePeriods == 0 && samples.isEmpty();
   }
 
-  int delay() {
-    return delay;
+  int delayMillis() {
+    return delayMillis;
   }
 
-  int best() {
-    return best;
+  int bestMillis() {
+    return bestMillis;
   }
 
-  boolean isLate(int delayTicks) {
-    return best != UNKNOWN && delayTicks > target();
+  /** Whether a delay is late by some measure, given what this window knows of the best. */
+  boolean isLate(int millis, Measure by) {
+    return bestMillis != UNKNOWN && millis > targetMillis(by);
   }
 
   void take(int seats) {
@@ -76,64 +97,76 @@ final class Window {
   void giveBack(int seats) {
     if (!samples.isEmpty()) {
       mostInUse = Math.max(mostInUse, inUse);
-      seatsReturned += seats;
+      givenBack += seats;
     }
     inUse -= seats;
   }
 
-  void sample(int delayTicks) {
+  void sample(int millis) {
     if (samples.size() < settings.samples()) {
-      samples.add(delayTicks);
+      samples.add(millis);
     }
   }
 
-  void tick() {
+  void tick(int tickMillis) {
     if (samples.isEmpty() || ++ticks < settings.periodTicks()) {
       return;
     }
     samples.sort(Comparator.naturalOrder());
-    delay = samples.get((samples.size() - 1) / share);
-    best = best == UNKNOWN ? delay : Math.min(best, delay);
-    if (isLate(delay)) {
-      shrink();
+    delayMillis = samples.get((samples.size() - 1) / measure.oneIn);
+    bestMillis = bestMillis == UNKNOWN ? delayMillis : Math.min(bestMillis, delayMillis);
+    turnover = Math.max(givenBack, turnover * 7 / 8);
+    if (mostInUse >= limit && ++tightPeriods == PERIODS_BETWEEN_DOUBTS) {
+      // Or a queue that was once taken for a slow disk would be kept for ever.
+      bestMillis = bestMillis * 7 / 8;
+      tightPeriods = 0;
+    }
+    if (isLate(delayMillis, measure)) {
+      shrink(ticks * tickMillis);
     } else {
       grow();
     }
     samples.clear();
     ticks = 0;
-    seatsReturned = 0;
+    givenBack = 0;
     mostInUse = 0;
   }
 
-  private int target() {
-    return 2 * best + settings.slackTicks();
+  private int targetMillis(Measure by) {
+    return 2 * bestMillis + by.slacks * settings.slackMillis();
   }
 
-  private void shrink() {
+  private void shrink(int periodMillis) {
     latePeriods = Math.min(latePeriods + 1, settings.latePeriods());
-    boolean draining = inUse > limit + limit / 2;
-    if ((latePeriods < settings.latePeriods() && limit == settings.seats()) || draining) {
+    boolean passing = limit == settings.seats() && latePeriods < settings.latePeriods();
+    // While a backlog drains, its answers say nothing about the present limit.
+    if (passing || inUse > 2 * limit) {
       return;
     }
-    if (trial == null) {
-      trial = limit < settings.seats() ? new Trial(limit, delay) : null;
-    } else if (limit <= Math.max(settings.leastSeats(), trial.limit() / TELLING_CUT)
-        && 4 * delay >= 3 * trial.delay()) {
+    if (cuts == null) {
+      cuts = new Cuts(1, Math.min(limit, mostInUse), delayMillis);
+      // By Little's law this many seats carry the present rate, at three times the delay aimed for.
+      cutTo(Math.min(3L * turnover * targetMillis(measure) / periodMillis, limit * 7L / 8));
+    } else if (limit > settings.leastSeats() || cuts.count() < DEEPEST_CUT_EIGHTHS) {
+      int count = Math.min(cuts.count() + 1, DEEPEST_CUT_EIGHTHS);
+      cuts = new Cuts(count, cuts.firstLimit(), Math.min(delayMillis, cuts.leastDelayMillis()));
+      cutTo(limit * (8L - count) / 8);
+    } else {
       // It is no queue of ours, but a slow disk or link. Holding work back would only waste them.
-      best = delay;
-      limit = trial.limit();
-      trial = null;
-      return;
+      bestMillis = Math.min(delayMillis, cuts.leastDelayMillis());
+      limit = Math.max(limit, cuts.firstLimit());
+      cuts = null;
     }
-    // By Little's law this many seats carry the present rate, at twice the delay aimed for.
-    int enough = (int) (2L * seatsReturned * (target() + 1) / ticks);
-    limit = Math.max(settings.leastSeats(), Math.min(enough, limit * 7 / 8));
+  }
+
+  private void cutTo(long seats) {
+    limit = (int) Math.max(settings.leastSeats(), seats);
   }
 
   private void grow() {
     latePeriods = 0;
-    trial = null;
-    boolean roomToSpare = 2 * mostInUse < limit || 2 * delay < target();
-    limit = Math.min(settings.seats(), limit + 1 + (roomToSpare ? limit / 2 : limit / 8));
+    cuts = null;
+    boolean roomToSpare = 2 * mostInUse < limit || 2 * delayMillis < targetMillis(measure);
+    limit = Math.min(settings.seats(), limit + 1 + limit / (roomToSpare ? 4 : 16));
   }
 }

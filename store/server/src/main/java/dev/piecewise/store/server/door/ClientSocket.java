@@ -84,6 +84,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
             add(new Parsed.Goodbye(Reply.error("Protocol error: " + reason)), PROBLEM_BYTES);
       }
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
     if (!resting) {
       restWhileCongested();
     }
@@ -145,7 +149,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void proceed() {
     List<Call> calls = backlog.takeCalls();
     if (!calls.isEmpty()) {
-      connection.accept(new Line.Calls(calls, temper.sent(calls.size())));
+      connection.accept(new Line.Calls(calls, temper.sent(calls)));
     }
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
