@@ -27,6 +27,9 @@ final class Lane implements Pipeline.Listener<Try> {
   /** A request that has waited this long is given up, and counts as infinitely slow. */
   private static final long PATIENCE_NANOS = 15_000_000_000L;
 
+  /** The same for clients that take a refusal for an answer. */
+  private static final long BRIEF_PATIENCE_NANOS = 1_000_000_000;
+
   /** Arrivals beyond this many open requests are dropped, and count likewise. */
   private static final int MOST_OPEN = 100_000;
 
@@ -61,7 +64,7 @@ final class Lane implements Pipeline.Listener<Try> {
     this.waits = waits;
     this.random = random;
     this.traffic = traffic;
-    this.routes = new Routes(cluster.nodes(), traffic.connections(), this);
+    this.routes = new Routes(cluster.nodes(), traffic, this);
   }
 
   /** Offers load from the start to the end, which may move, and waits for the last answers. */
@@ -131,7 +134,7 @@ final class Lane implements Pipeline.Listener<Try> {
         continue;
       }
       var attempt = new Try(request, request.tries, nowNanos);
-      if (nowNanos - request.intendedNanos > PATIENCE_NANOS) {
+      if (nowNanos - request.intendedNanos > patienceNanos()) {
         giveUp(request);
       } else if (routes.send(attempt)) {
         awaited.add(attempt);
@@ -141,6 +144,10 @@ final class Lane implements Pipeline.Listener<Try> {
         return;
       }
     }
+  }
+
+  private long patienceNanos() {
+    return traffic.habits().insists() ? PATIENCE_NANOS : BRIEF_PATIENCE_NANOS;
   }
 
   @Override

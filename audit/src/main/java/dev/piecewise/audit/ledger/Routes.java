@@ -26,15 +26,20 @@ final class Routes implements Closeable {
   private final List<Pipeline<Try>> pipelines = new ArrayList<>();
   private int turn;
 
-  Routes(List<InetSocketAddress> addresses, int connections, Pipeline.Listener<Try> listener)
+  Routes(List<InetSocketAddress> addresses, Traffic traffic, Pipeline.Listener<Try> listener)
       throws IOException {
     this.listener = listener;
+    int connections = traffic.connections();
+    // Enough that reads do not queue here, unseen by the nodes, before they count as silent.
+    double readsInSilence = traffic.readsPerSecondForALane() * Lane.SILENCE_NANOS / 1e9;
+    int readers =
+        Math.max(READERS_PER_CONNECTION * connections, (int) (readsInSilence / addresses.size()));
     for (InetSocketAddress address : addresses) {
       var node = new Node(nodes.size());
       for (int each = 0; each < connections; each++) {
         node.forTransfers.add(new Pipeline<>(address, TRANSFERS_IN_A_PIPELINE, selector, node));
       }
-      for (int each = 0; each < READERS_PER_CONNECTION * connections; each++) {
+      for (int each = 0; each < readers; each++) {
         node.forReads.add(new Pipeline<>(address, 1, selector, node));
       }
       nodes.add(node);

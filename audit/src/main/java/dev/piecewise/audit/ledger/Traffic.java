@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param transfersPerSecond offered, not committed; reads come on top
  * @param warmUp audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
- * @param connections from each lane to each node: this many for transfers, and four times as many
+ * @param connections from each lane to each node: this many for transfers, and at least four times as many
  *     for reads
  * @param habits how the clients differ from the benchmark's
  */
@@ -47,6 +47,10 @@ public record Traffic(
   public static Traffic endless(int transfersPerSecond, Duration warmUp) {
     int lanes = Math.ceilDiv(transfersPerSecond, 20_000);
     return new Traffic(transfersPerSecond, warmUp, Duration.ofDays(365), lanes, 8);
+  }
+
+  double readsPerSecondForALane() {
+    return transfersPerSecond * habits.readsPerTransfer() / lanes;
   }
 
   /** A small load with no warm-up, as a background for faults. */

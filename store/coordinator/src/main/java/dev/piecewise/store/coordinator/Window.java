@@ -15,24 +15,23 @@ final class Window {
   /** What a window minds. */
   enum Measure {
     /** The lower quartile, which no one shard can raise. */
-    QUICKER_ANSWERS(4, 1),
+    QUICKER_ANSWERS(4, 1, 4),
     /** The median, with twice the slack, so that it stands out from a general slowness. */
-    USUAL_ANSWERS(2, 2);
+    USUAL_ANSWERS(2, 2, 1);
 
     private final int oneIn;
     private final int slacks;
+    private final int leasts;
 
-    Measure(int oneIn, int slacks) {
+    Measure(int oneIn, int slacks, int leasts) {
+ this.leasts = leasts;
       this.oneIn = oneIn;
       this.slacks = slacks;
     }
   }
 
-  /** Each cut in a row is deeper than the last, down to a half. */
-  private static final int DEEPEST_CUT_EIGHTHS = 4;
-
-  /** How often a window that holds work back doubts that delays have to be so long. */
-  private static final int PERIODS_BETWEEN_DOUBTS = 8;
+  /** For how long the evidence must hold, before the delay without a queue is thought to differ. */
+  private static final int PERIODS_TO_CHANGE_BEST = 8;
 
   private final Settings.Door settings;
   private final Measure measure;
@@ -59,7 +58,7 @@ final class Window {
   private int givenBack;
   private int mostInUse;
 
-  private record Cuts(int count, int firstLimit, int leastDelayMillis) {}
+  private record Cuts(int turnoverBefore, int costlyPeriods, int leastDelayMillis) {}
 
   Window(Settings.Door settings, Measure measure, int bestMillis) {
     this.settings = settings;
@@ -115,8 +114,8 @@ final class Window {
     samples.sort(Comparator.naturalOrder());
     delayMillis = samples.get((samples.size() - 1) / measure.oneIn);
     bestMillis = bestMillis == UNKNOWN ? delayMillis : Math.min(bestMillis, delayMillis);
-    turnover = Math.max(givenBack, turnover * 7 / 8);
-    if (mostInUse >= limit && ++tightPeriods == PERIODS_BETWEEN_DOUBTS) {
+    turnover = Math.max(givenBack, (int) (turnover * 63L / 64));
+    if (mostInUse >= limit && ++tightPeriods == PERIODS_TO_CHANGE_BEST) {
       // Or a queue that was once taken for a slow disk would be kept for ever.
       bestMillis = bestMillis * 7 / 8;
       tightPeriods = 0;
@@ -138,35 +137,42 @@ final class Window {
 
   private void shrink(int periodMillis) {
     latePeriods = Math.min(latePeriods + 1, settings.latePeriods());
-    boolean passing = limit == settings.seats() && latePeriods < settings.latePeriods();
-    // While a backlog drains, its answers say nothing about the present limit.
-    if (passing || inUse > 2 * limit) {
+    if (limit == settings.seats() && latePeriods < settings.latePeriods()) {
       return;
     }
-    if (cuts == null) {
-      cuts = new Cuts(1, Math.min(limit, mostInUse), delayMillis);
-      // By Little's law this many seats carry the present rate, at three times the delay aimed for.
-      cutTo(Math.min(3L * turnover * targetMillis(measure) / periodMillis, limit * 7L / 8));
-    } else if (limit > settings.leastSeats() || cuts.count() < DEEPEST_CUT_EIGHTHS) {
-      int count = Math.min(cuts.count() + 1, DEEPEST_CUT_EIGHTHS);
-      cuts = new Cuts(count, cuts.firstLimit(), Math.min(delayMillis, cuts.leastDelayMillis()));
-      cutTo(limit * (8L - count) / 8);
-    } else {
-      // It is no queue of ours, but a slow disk or link. Holding work back would only waste them.
-      bestMillis = Math.min(delayMillis, cuts.leastDelayMillis());
-      limit = Math.max(limit, cuts.firstLimit());
-      cuts = null;
+    // By Little's law, this many seats carry the best recent rate at about the delay aimed for.
+    // With fewer, any hiccup of a disk or a processor would be answered by starving the cluster.
+    long enough = 3L * turnover * targetMillis(measure) / (2L * periodMillis);
+    int least = measure.leasts * settings.leastSeats();
+    limit = (int) Math.max(least, Math.clamp(limit * 7L / 8, enough, 2 * enough));
+    limit = Math.min(limit, settings.seats() - 1);
+    // While a backlog drains, its answers say nothing about the present limit.
+    if (inUse <= 2 * limit) {
+      judgeCuts(least);
     }
   }
 
-  private void cutTo(long seats) {
-    limit = (int) Math.max(settings.leastSeats(), seats);
+  /** If cuts cost half the rate and answers stay late, it is no queue but a slow disk or link. */
+  private void judgeCuts(int least) {
+    if (cuts == null) {
+      cuts = new Cuts(turnover, 0, delayMillis);
+    }
+    boolean costly = 2 * givenBack < cuts.turnoverBefore() || limit == least;
+    cuts =
+        new Cuts(
+            cuts.turnoverBefore(),
+            costly ? cuts.costlyPeriods() + 1 : 0,
+            Math.min(delayMillis, cuts.leastDelayMillis()));
+    if (cuts.costlyPeriods() == PERIODS_TO_CHANGE_BEST) {
+      bestMillis = cuts.leastDelayMillis();
+      cuts = null;
+    }
   }
 
   private void grow() {
     latePeriods = 0;
     cuts = null;
     boolean roomToSpare = 2 * mostInUse < limit || 2 * delayMillis < targetMillis(measure);
-    limit = Math.min(settings.seats(), limit + 1 + limit / (roomToSpare ? 4 : 16));
+    limit = Math.min(settings.seats(), limit + 1 + limit / (roomToSpare ? 3 : 16));
   }
 }
