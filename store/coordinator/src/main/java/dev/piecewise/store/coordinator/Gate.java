@@ -47,9 +47,18 @@ final class Gate {
     return waitingSeats > 0;
   }
 
-  /** How many ticks shards have lately taken over their quicker answers. */
+  /** How long shards are taking to answer, in ticks. */
   int delayTicks() {
-    return (int) (main.window.delayMillis() / settings.tick().toMillis());
+    return delayTicks(main);
+  }
+
+  /** The same for the owner of a slot. */
+  int delayTicks(int slot) {
+    return Math.max(delayTicks(), delayTicks(slowShards.getOrDefault(shardOf(slot), main)));
+  }
+
+  private int delayTicks(Turnstile turnstile) {
+    return (int) (turnstile.window.expectedMillis() / settings.tick().toMillis());
   }
 
   /** Returns a pass if the request may begin now. If not, it may yet come from {@link #next}. */
@@ -86,6 +95,7 @@ final class Gate {
     if (pass.seatedAt == null) {
       return;
     }
+    main.window.served(pass.seats);
     for (Turnstile turnstile : pass.seatedAt) {
       turnstile.window.giveBack(pass.seats);
       if (turnstile != main && turnstile.hasQueue()) {
@@ -101,9 +111,10 @@ final class Gate {
   }
 
   /** Notes how long the owner of a slot took to vote. A jump of the clock spoils a few samples. */
-  void heard(int slot, long askedAtMillis, Context context) {
-    int millis = Math.clamp(nowMillis(context) - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
-    main.window.sample(millis);
+  void heard(Pass pass, int slot, long askedAtMillis, Context context) {
+    long nowMillis = nowMillis(context);
+    int millis = Math.clamp(nowMillis - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
+    main.window.sample(millis, nowMillis);
     boolean late = main.window.isLate(millis, Measure.USUAL_ANSWERS);
     if (!late && slowShards.isEmpty()) {
       return;
@@ -115,14 +126,17 @@ final class Gate {
     }
     Turnstile turnstile = slowShards.get(shard);
     if (turnstile != null) {
-      turnstile.window.sample(millis);
+      turnstile.window.sample(millis, nowMillis);
+      turnstile.window.served(pass.seats);
     }
   }
 
   void tick(Context context) {
-    tick(main, context);
+    long nowMillis = nowMillis(context);
+    tick(main, nowMillis, context);
     for (Turnstile turnstile : slowShards.values()) {
-      tick(turnstile, context);
+      turnstile.window.expectNoBetterThan(main.window);
+      tick(turnstile, nowMillis, context);
       if (turnstile.hasQueue()) {
         stirred.add(turnstile);
       }
@@ -130,8 +144,9 @@ final class Gate {
     slowShards.values().removeIf(Turnstile::isAtRest);
   }
 
-  private void tick(Turnstile turnstile, Context context) {
+  private void tick(Turnstile turnstile, long nowMillis, Context context) {
     turnstile.tick(
+        nowMillis,
         main.isOverloaded(),
         pass -> {
           waitingSeats -= pass.seats;

@@ -75,7 +75,7 @@ final class Jobs {
         return;
       }
       if (!route.isOpen()) {
-        gate.leave(job.pass);
+        standAsideIfAway(job, call.slot());
         park(job, call.slot());
         return;
       }
@@ -95,7 +95,7 @@ final class Jobs {
     }
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
-      gate.heard(voted.slot(), job.askedAtMillis, context);
+      gate.heard(job.pass, voted.slot(), job.askedAtMillis, context);
     }
     if (whole.isPresent()) {
       conclude(job, whole.get(), context);
@@ -173,14 +173,25 @@ final class Jobs {
 
   private void chase(Job job, Context context) {
     List<Round.Call> calls = job.round.unanswered();
-    calls.forEach(call -> routes.noteSilence(call.slot(), context));
     int periods = job.roundTicks / settings.resendTicks();
-    if (job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1) {
-      context.mark("resent");
-      send(calls, context);
+    boolean due = job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1;
+    for (Round.Call call : calls) {
+      routes.noteSilence(call.slot(), context);
+      standAsideIfAway(job, call.slot());
+      // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
+      Route route = routes.of(call.slot());
+      if (due
+          && !route.isSoughtFor(settings.quietTicks())
+          && job.roundTicks > 2 * gate.delayTicks(call.slot())) {
+        context.mark("resent");
+        route.send(call.request(), context);
+      }
     }
-    if (periods > 0 && calls.stream().anyMatch(call -> !routes.of(call.slot()).isOpen())) {
-      // What waits for a shard that is away must not keep out the work for the others.
+  }
+
+  /** What waits for a shard without a leader must not keep out the work for the others. */
+  private void standAsideIfAway(Job job, int slot) {
+    if (routes.of(slot).isSoughtFor(settings.resendTicks() + 2 * gate.delayTicks())) {
       gate.leave(job.pass);
     }
   }
@@ -191,6 +202,7 @@ final class Jobs {
       for (Round.Call call : job.round.unanswered()) {
         Route route = routes.of(call.slot());
         if (route.shard() == shard) {
+          job.askedAtMillis = gate.nowMillis(context);
           route.send(call.request(), context);
         }
       }
@@ -245,6 +257,7 @@ final class Jobs {
         parkedSeats -= job.pass.seats;
         start(job, context);
       } else {
+        standAsideIfAway(job, job.awaitedSlot);
         parked.add(job);
       }
     }

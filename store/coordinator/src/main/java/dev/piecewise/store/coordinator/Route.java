@@ -57,6 +57,10 @@ final class Route {
     return searchTicks > 0;
   }
 
+  boolean isSoughtFor(int ticks) {
+    return searchTicks > ticks;
+  }
+
   boolean isDown() {
     return searchTicks > settings.downTicks();
   }

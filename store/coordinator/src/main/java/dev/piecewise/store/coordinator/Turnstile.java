@@ -62,9 +62,9 @@ final class Turnstile {
    * @param shedding whether to cut the queue short even if it is new. A connection replies in order,
    *     so one request that waits holds up the refusals behind it
    */
-  void tick(boolean shedding, Consumer<Pass> refuse) {
+  void tick(long nowMillis, boolean shedding, Consumer<Pass> refuse) {
     Settings.Door door = settings.door();
-    window.tick((int) settings.tick().toMillis());
+    window.tick(nowMillis);
     standingTicks = Math.clamp(standingTicks + (hasQueue() ? 1 : -1), 0, 2 * door.standingTicks());
     patient.tick(settings.patienceTicks(), refuse);
     hasty.tick(shedding || isOverloaded() ? door.holdTicks() : settings.patienceTicks(), refuse);

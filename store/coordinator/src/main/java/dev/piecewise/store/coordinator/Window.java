@@ -20,18 +20,23 @@ final class Window {
     USUAL_ANSWERS(2, 2, 1);
 
     private final int oneIn;
-    private final int slacks;
-    private final int leasts;
+    private final int timesSlack;
+    private final int timesLeastSeats;
 
-    Measure(int oneIn, int slacks, int leasts) {
- this.leasts = leasts;
+    Measure(int oneIn, int timesSlack, int timesLeastSeats) {
       this.oneIn = oneIn;
-      this.slacks = slacks;
+      this.timesSlack = timesSlack;
+      this.timesLeastSeats = timesLeastSeats;
     }
   }
 
-  /** For how long the evidence must hold, before the delay without a queue is thought to differ. */
-  private static final int PERIODS_TO_CHANGE_BEST = 8;
+  /** Answers that stay late through so many cuts wait for a slow disk or link, not in a queue. */
+  private static final int FRUITLESS_CUTS = 20;
+
+  /** How often a window that holds work back doubts that delays have to be so long. */
+  private static final int PERIODS_BETWEEN_DOUBTS = 8;
+
+  private static final int LONGEST_PERIOD_MILLIS = 10_000;
 
   private final Settings.Door settings;
   private final Measure measure;
@@ -43,22 +48,41 @@ final class Window {
 
   private int bestMillis;
 
-  /** The most seats that were given back in one period, lately. */
-  private int turnover;
+  /** Follows a falling delay at once, and a rising one only if several samples in a row agree. */
+  private int latestMillis;
 
-  private int latePeriods;
+  /** Seats served each second: smoothed, and the most that this has lately been. */
+  private long rate;
+
+  private long bestRate;
+
+  /** Null if the last period was prompt. */
+  private Lateness lateness;
+
   private int tightPeriods;
 
-  /** Null unless answers have been late in every period since the window was last cut. */
-  private Cuts cuts;
+  /** Null until there is a sample. */
+  private Period period;
 
-  // What the current period has seen. It begins with its first sample.
-  private final List<Integer> samples = new ArrayList<>();
-  private int ticks;
-  private int givenBack;
-  private int mostInUse;
+  private static final class Period {
+    final List<Integer> samples = new ArrayList<>();
+    long startMillis;
+    int ticks;
+    int served;
+    int mostInUse;
+  }
 
-  private record Cuts(int turnoverBefore, int costlyPeriods, int leastDelayMillis) {}
+  /** What late periods in a row have seen. */
+  private static final class Lateness {
+    final long rateBefore;
+    int periods;
+    int leastMillis = Integer.MAX_VALUE;
+    int fruitlessCuts;
+
+    Lateness(long rateBefore) {
+      this.rateBefore = rateBefore;
+    }
+  }
 
   Window(Settings.Door settings, Measure measure, int bestMillis) {
     this.settings = settings;
@@ -73,11 +97,12 @@ final class Window {
 
   /** Whether it holds nothing back, and has no reason to. */
   boolean isAtRest() {
-    return limit == settings.seats() && latePeriods == 0 && samples.isEmpty();
+    return limit == settings.seats() && lateness == null && period == null;
   }
 
-  int delayMillis() {
-    return delayMillis;
+  /** How long an answer is likely to take just now. */
+  int expectedMillis() {
+    return Math.max(delayMillis, latestMillis);
   }
 
   int bestMillis() {
@@ -89,89 +114,101 @@ final class Window {
     return bestMillis != UNKNOWN && millis > targetMillis(by);
   }
 
+  /** No one shard is expected to be quicker than the cluster. */
+  void expectNoBetterThan(Window other) {
+    bestMillis = Math.max(bestMillis, other.bestMillis);
+  }
+
   void take(int seats) {
     inUse += seats;
   }
 
   void giveBack(int seats) {
-    if (!samples.isEmpty()) {
-      mostInUse = Math.max(mostInUse, inUse);
-      givenBack += seats;
+    if (period != null) {
+      period.mostInUse = Math.max(period.mostInUse, inUse);
     }
     inUse -= seats;
   }
 
-  void sample(int millis) {
-    if (samples.size() < settings.samples()) {
-      samples.add(millis);
+  void served(int seats) {
+    if (period != null) {
+      period.served += seats;
     }
   }
 
-  void tick(int tickMillis) {
-    if (samples.isEmpty() || ++ticks < settings.periodTicks()) {
+  void sample(int millis, long nowMillis) {
+    latestMillis = Math.min(millis, 4 * latestMillis + 1);
+    if (period == null && settings.samples() > 0) {
+      period = new Period();
+      period.startMillis = nowMillis;
+    }
+    if (period != null && period.samples.size() < settings.samples()) {
+      period.samples.add(millis);
+    }
+  }
+
+  void tick(long nowMillis) {
+    if (period == null || ++period.ticks < settings.periodTicks()) {
       return;
     }
-    samples.sort(Comparator.naturalOrder());
-    delayMillis = samples.get((samples.size() - 1) / measure.oneIn);
+    measure(period, Math.clamp(nowMillis - period.startMillis, period.ticks, LONGEST_PERIOD_MILLIS));
+    if (isLate(delayMillis, measure)) {
+      shrink();
+    } else {
+      grow(period.mostInUse);
+    }
+    period = null;
+  }
+
+  private void measure(Period ended, int millis) {
+    ended.samples.sort(Comparator.naturalOrder());
+    delayMillis = ended.samples.get((ended.samples.size() - 1) / measure.oneIn);
     bestMillis = bestMillis == UNKNOWN ? delayMillis : Math.min(bestMillis, delayMillis);
-    turnover = Math.max(givenBack, (int) (turnover * 63L / 64));
-    if (mostInUse >= limit && ++tightPeriods == PERIODS_TO_CHANGE_BEST) {
+    long newest = 1_000L * ended.served / millis;
+    rate = rate == 0 ? newest : (3 * rate + newest) / 4;
+    bestRate = Math.max(rate, bestRate * 31 / 32);
+    if (ended.mostInUse >= limit && ++tightPeriods == PERIODS_BETWEEN_DOUBTS) {
       // Or a queue that was once taken for a slow disk would be kept for ever.
       bestMillis = bestMillis * 7 / 8;
       tightPeriods = 0;
     }
-    if (isLate(delayMillis, measure)) {
-      shrink(ticks * tickMillis);
-    } else {
-      grow();
-    }
-    samples.clear();
-    ticks = 0;
-    givenBack = 0;
-    mostInUse = 0;
   }
 
   private int targetMillis(Measure by) {
-    return 2 * bestMillis + by.slacks * settings.slackMillis();
+    return 2 * bestMillis + by.timesSlack * settings.slackMillis();
   }
 
-  private void shrink(int periodMillis) {
-    latePeriods = Math.min(latePeriods + 1, settings.latePeriods());
-    if (limit == settings.seats() && latePeriods < settings.latePeriods()) {
+  private void shrink() {
+    if (lateness == null) {
+      lateness = new Lateness(bestRate);
+    }
+    lateness.periods = Math.min(lateness.periods + 1, settings.latePeriods());
+    if (limit == settings.seats() && lateness.periods < settings.latePeriods()) {
       return;
     }
-    // By Little's law, this many seats carry the best recent rate at about the delay aimed for.
-    // With fewer, any hiccup of a disk or a processor would be answered by starving the cluster.
-    long enough = 3L * turnover * targetMillis(measure) / (2L * periodMillis);
-    int least = measure.leasts * settings.leastSeats();
-    limit = (int) Math.max(least, Math.clamp(limit * 7L / 8, enough, 2 * enough));
-    limit = Math.min(limit, settings.seats() - 1);
-    // While a backlog drains, its answers say nothing about the present limit.
-    if (inUse <= 2 * limit) {
-      judgeCuts(least);
+    int least = measure.timesLeastSeats * settings.leastSeats();
+    long cut = Math.clamp(limit * 7L / 8, enoughSeats(), 2 * enoughSeats());
+    limit = (int) Math.min(Math.max(cut, least), settings.seats() - 1);
+    lateness.leastMillis = Math.min(lateness.leastMillis, delayMillis);
+    // Cutting into a queue costs no throughput, and in the end it makes answers prompt.
+    boolean fruitless = 4 * rate < 3 * lateness.rateBefore || limit == least;
+    if (fruitless && ++lateness.fruitlessCuts == FRUITLESS_CUTS) {
+      bestMillis = lateness.leastMillis;
+      limit = Math.clamp(2 * enoughSeats(), limit, settings.seats());
+      lateness = null;
     }
   }
 
-  /** If cuts cost half the rate and answers stay late, it is no queue but a slow disk or link. */
-  private void judgeCuts(int least) {
-    if (cuts == null) {
-      cuts = new Cuts(turnover, 0, delayMillis);
-    }
-    boolean costly = 2 * givenBack < cuts.turnoverBefore() || limit == least;
-    cuts =
-        new Cuts(
-            cuts.turnoverBefore(),
-            costly ? cuts.costlyPeriods() + 1 : 0,
-            Math.min(delayMillis, cuts.leastDelayMillis()));
-    if (cuts.costlyPeriods() == PERIODS_TO_CHANGE_BEST) {
-      bestMillis = cuts.leastDelayMillis();
-      cuts = null;
-    }
+  /**
+   * By Little's law, this many seats carry the best recent rate at about the delay aimed for. With
+   * fewer, any hiccup of a disk or a processor would be answered by starving the cluster.
+   */
+  private long enoughSeats() {
+    return bestRate * targetMillis(Measure.QUICKER_ANSWERS) * 3 / 2 / 1_000;
   }
 
-  private void grow() {
-    latePeriods = 0;
-    cuts = null;
+  private void grow(int mostInUse) {
+    lateness = null;
     boolean roomToSpare = 2 * mostInUse < limit || 2 * delayMillis < targetMillis(measure);
     limit = Math.min(settings.seats(), limit + 1 + limit / (roomToSpare ? 3 : 16));
   }

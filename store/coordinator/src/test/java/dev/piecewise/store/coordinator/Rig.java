@@ -21,6 +21,7 @@ final class Rig implements Context {
 
   final Coordinator coordinator;
   final List<Answer> answers = new ArrayList<>();
+  final List<Store.Reply> replies = new ArrayList<>();
   final List<Sent> sent = new ArrayList<>();
   private Object timer;
   private long nowMillis;
@@ -38,11 +39,10 @@ final class Rig implements Context {
   }
 
   void pass(int millis) {
-    for (long left = millis / SETTINGS.tick().toMillis(); left > 0; left--) {
-      nowMillis += SETTINGS.tick().toMillis();
+    for (int left = millis; left > 0; left--) {
       Object due = timer;
-      timer = null;
-      if (due != null) {
+      if (++nowMillis % SETTINGS.tick().toMillis() == 0 && due != null) {
+        timer = null;
         coordinator.remind(due, this);
       }
     }
@@ -69,6 +69,7 @@ final class Rig implements Context {
   public <M> void send(Ref<M> to, M message) {
     if (message instanceof Store.Reply reply) {
       answers.add(reply.answer());
+      replies.add(reply);
     } else {
       sent.add(new Sent(to, message));
     }

@@ -22,7 +22,7 @@ public final class CoordinatorChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(exhaustive(), deep(), lengthy()).flatMap(List::stream).toList();
+    return Stream.of(exhaustive(), deep(), gate(), lengthy()).flatMap(List::stream).toList();
   }
 
   @Override
@@ -122,6 +122,28 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .search(Search.deep(LOOSE, 600, 200)));
+  }
+
+  /** The clock's readings make answers late, and prompt again. */
+  private static List<Check> gate() {
+    return List.of(
+        Scene.small(Workload.threeIncrements())
+            .with(Coordinators.QUEUEING)
+            .refinement("refines.gate")
+            .reachesMark(COMMITTED, "waited at the gate", "refused: overload", "refused: too much work")
+            .search(Search.exhaustive(TIGHT.timers(1))),
+        Scene.large(Workload.busyLedger())
+            .with(Coordinators.CROWDED)
+            .safety("safety.crowded")
+            .clockReadings(0, 500)
+            .reachesMark(COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .search(Search.deep(LOOSE, 1000, 400)),
+        Scene.large(Workload.busyLedger())
+            .with(Coordinators.CROWDED)
+            .progress("progress.crowded")
+            .clockReadings(0, 500)
+            .reachesMark("waited for a slow shard", "refused: overload")
+            .search(Search.deep(LOOSE, 300, 300)));
   }
 
   private static List<Check> lengthy() {

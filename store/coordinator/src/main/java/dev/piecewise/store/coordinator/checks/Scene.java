@@ -57,6 +57,10 @@ record Scene(
     return new Scene(workload, Coordinators.RETRYING, map, believed, aging, resolves);
   }
 
+  Scene with(Settings other) {
+    return new Scene(workload, other, map, believed, aging, resolves);
+  }
+
   /** Shards forget ids. */
   Scene forgetting() {
     return new Scene(workload, settings, map, believed, new ShardModel.Aging(0, 2), resolves);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator.checks;
 
+import java.util.Collections;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -52,6 +53,11 @@ record Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
   /** Its own result shows whether it was applied twice. */
   static Workload oneIncrement() {
     return new Workload(1, false, List.of(List.of(run(new Op.Increment(B, 1)))));
+  }
+
+  /** More at once than a gate lets in. Each result shows how many went before it. */
+  static Workload threeIncrements() {
+    return new Workload(3, false, List.of(Collections.nCopies(3, run(new Op.Increment(B, 1)))));
   }
 
   static Workload oneTransfer() {

@@ -1,0 +1,170 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Real coordinators, in virtual time, between streams of clients and shards that are only queues.
+ * Every request to a shard costs work, a resent one too.
+ */
+final class Crowd {
+  static final int SHARDS = 16;
+  private static final int COORDINATORS = 4;
+  private static final int SHARDS_ON_A_PROCESSOR = 4;
+
+  /** For each shard: what a vote costs its processor, and what is added by a lock of its own. */
+  final double[] workMillis = new double[SHARDS];
+
+  final double[] lockMillis = new double[SHARDS];
+
+  /** For each shard, the time until which it is dead, and drops what it is sent. */
+  final long[] deadUntilMillis = new long[SHARDS];
+
+  /** Links and syncs, which take time but no capacity. */
+  double latencyMillis = 3;
+
+  private final ShardMap map =
+      ShardMap.even(IntStream.range(0, SHARDS).mapToObj(List::of).toList());
+  private final List<Rig> rigs = IntStream.range(0, COORDINATORS).mapToObj(_ -> new Rig(map)).toList();
+  private final Bytes[] keys = new Bytes[SHARDS];
+  private final double[] processorFreeAt = new double[SHARDS];
+  private final double[] lockFreeAt = new double[SHARDS];
+  private final PriorityQueue<Mail> mail = new PriorityQueue<>(Comparator.comparing(Mail::atMillis));
+  private final List<Stream> streams = new ArrayList<>();
+  private final Map<Long, Asked> asked = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long nowMillis;
+  private long tags;
+
+  private record Mail(double atMillis, Rig to, Shard.Reply reply) {}
+
+  private record Asked(Stream stream, long atMillis) {}
+
+  /** Clients that come at a rate, or that keep so many requests open, and the waits they saw. */
+  static final class Stream {
+    double perSecond;
+    int keptOpen;
+    final List<Long> served = new ArrayList<>();
+    final List<Long> refused = new ArrayList<>();
+    private Supplier<List<Integer>> shards;
+    private int open;
+    private double due;
+  }
+
+  /** With transactions of two parts, the cluster commits so many a second at most. */
+  Crowd(int capacity) {
+    Arrays.fill(workMillis, 1_000.0 * SHARDS / SHARDS_ON_A_PROCESSOR / 2 / capacity);
+    for (int number = 0; number < 1_000; number++) {
+      Bytes key = Bytes.of("k" + number);
+      keys[map.ownerOf(Slots.of(key)).shard()] = key;
+    }
+  }
+
+  /** Transactions on two of the shards from {@code first} on. */
+  Stream spreadFrom(int first) {
+    return on(() -> random.ints(first, SHARDS).distinct().limit(2).boxed().toList());
+  }
+
+  /** Transactions on one shard and any other. */
+  Stream touching(int shard) {
+    return on(() -> List.of(shard, (shard + random.nextInt(1, SHARDS)) % SHARDS));
+  }
+
+  /** Forgets the waits so far, and lets time pass. */
+  void run(double seconds) {
+    for (Stream stream : streams) {
+      stream.served.clear();
+      stream.refused.clear();
+    }
+    for (long end = nowMillis + (long) (1_000 * seconds); nowMillis < end; nowMillis++) {
+      while (!mail.isEmpty() && mail.peek().atMillis() <= nowMillis) {
+        Mail next = mail.remove();
+        next.to().tell(next.reply());
+      }
+      streams.forEach(this::offer);
+      for (Rig rig : rigs) {
+        rig.pass(1);
+        rig.sent.forEach(sent -> serve(rig, sent.to().node(), sent.message()));
+        rig.sent.clear();
+        rig.replies.forEach(this::note);
+        rig.replies.clear();
+        rig.answers.clear();
+      }
+    }
+  }
+
+  static long percentile(List<Long> waits, int percent) {
+    return waits.stream().sorted().toList().get((waits.size() - 1) * percent / 100);
+  }
+
+  private Stream on(Supplier<List<Integer>> shards) {
+    var stream = new Stream();
+    stream.shards = shards;
+    streams.add(stream);
+    return stream;
+  }
+
+  private void offer(Stream stream) {
+    stream.due += stream.perSecond / 1_000;
+    for (; stream.due >= 1 || stream.open < stream.keptOpen; stream.open++) {
+      stream.due = Math.max(0, stream.due - 1);
+      List<Op> ops = stream.shards.get().stream().<Op>map(it -> new Op.Add(keys[it], 1)).toList();
+      var client = Store.CLIENT.at(9, "client " + streams.indexOf(stream));
+      asked.put(++tags, new Asked(stream, nowMillis));
+      rigs.get(random.nextInt(COORDINATORS))
+          .tell(new Store.Request(client, tags, new Command.Run(ops), stream.keptOpen > 0));
+    }
+  }
+
+  private void serve(Rig rig, int shard, Object request) {
+    if (nowMillis < deadUntilMillis[shard]) {
+      if (request instanceof Shard.Prepare) {
+        reply(rig, deadUntilMillis[shard], new Shard.Leader(shard, shard, Shard.NO_LEADER));
+      }
+    } else if (request instanceof Shard.Probe) {
+      reply(rig, work(shard, 0), new Shard.Leader(shard, shard, shard));
+    } else if (request instanceof Shard.Prepare prepare) {
+      lockFreeAt[shard] = Math.max(lockFreeAt[shard], nowMillis) + lockMillis[shard];
+      double doneMillis = Math.max(work(shard, workMillis[shard]), lockFreeAt[shard]);
+      var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), Result.DONE));
+      reply(rig, doneMillis, new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
+    }
+  }
+
+  private double work(int shard, double millis) {
+    int processor = shard / SHARDS_ON_A_PROCESSOR;
+    processorFreeAt[processor] = Math.max(processorFreeAt[processor], nowMillis) + millis;
+    return processorFreeAt[processor];
+  }
+
+  private void reply(Rig rig, double atMillis, Shard.Reply reply) {
+    mail.add(new Mail(atMillis + latencyMillis, rig, reply));
+  }
+
+  private void note(Store.Reply reply) {
+    Asked request = asked.remove(reply.tag());
+    Stream stream = request.stream();
+    stream.open--;
+    boolean served = reply.answer() instanceof Answer.Committed;
+    (served ? stream.served : stream.refused).add(nowMillis - request.atMillis());
+  }
+}

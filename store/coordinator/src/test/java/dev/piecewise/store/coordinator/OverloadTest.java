@@ -1,0 +1,136 @@
+package dev.piecewise.store.coordinator;
+
+import static dev.piecewise.store.coordinator.Crowd.percentile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.coordinator.Crowd.Stream;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When the gate refuses, with production settings and in virtual time. The checker has no time. */
+class OverloadTest {
+  private static final int CAPACITY = 10_000;
+
+  private final Crowd crowd = new Crowd(CAPACITY);
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 20_000})
+  void atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed(int capacity) {
+    var sized = new Crowd(capacity);
+    Stream users = sized.spreadFrom(0);
+    users.perSecond = capacity / 2.0;
+    sized.run(1);
+    users.perSecond = 3 * capacity;
+    sized.run(2);
+    sized.run(2);
+    assertThat(users.served.size() / 2).isGreaterThan(capacity * 85 / 100);
+    assertThat(percentile(users.served, 50)).isLessThan(100);
+    assertThat(percentile(users.refused, 99)).isLessThanOrEqualTo(40);
+
+    users.perSecond = capacity / 2.0;
+    sized.run(0.5);
+    sized.run(1);
+    assertThat(users.refused.size()).isZero();
+    assertThat(percentile(users.served, 99)).isLessThan(20);
+  }
+
+  @Test
+  void nothingIsRefusedBelowCapacityOrInABurst() {
+    Stream users = running(0.9 * CAPACITY);
+    crowd.run(3);
+    assertThat(users.refused.size()).isZero();
+
+    users.perSecond = 5 * CAPACITY;
+    crowd.run(0.05);
+    assertThat(users.refused.size()).isZero();
+    users.perSecond = CAPACITY / 3.0;
+    crowd.run(2);
+    assertThat(users.refused.size()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300})
+  void nothingIsRefusedWhileAQuarterOfTheShardsElectLeaders(int stallMillis) {
+    Stream users = running(0.5 * CAPACITY);
+    Arrays.fill(crowd.deadUntilMillis, 0, Crowd.SHARDS / 4, 1_000 + stallMillis);
+    crowd.run(3);
+    assertThat(percentile(users.served, 100)).isGreaterThanOrEqualTo(stallMillis);
+    assertThat(users.refused.size()).isZero();
+  }
+
+  @Test
+  void aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut() {
+    Stream others = crowd.spreadFrom(1);
+    others.perSecond = CAPACITY / 4.0;
+    crowd.run(1);
+    crowd.lockMillis[0] = 2;
+    Stream hot = crowd.touching(0);
+    hot.perSecond = 1_500;
+    crowd.run(8);
+    assertThat(others.refused.size()).isZero();
+    crowd.run(2);
+    assertThat(others.refused.size()).isZero();
+    assertThat(percentile(others.served, 99)).isLessThan(20);
+    assertThat(hot.served.size() / 2).isGreaterThan(400);
+    assertThat(percentile(hot.served, 50)).isLessThan(120);
+  }
+
+  @Test
+  void aDeadShardShutsNobodyOutHoweverMuchWaitsForIt() {
+    Stream others = crowd.spreadFrom(1);
+    others.perSecond = CAPACITY / 4.0;
+    crowd.run(1);
+    crowd.deadUntilMillis[0] = Long.MAX_VALUE;
+    Stream doomed = crowd.touching(0);
+    doomed.perSecond = 3 * CAPACITY;
+    crowd.run(3);
+    assertThat(others.refused.size()).isZero();
+    assertThat(percentile(others.served, 90)).isLessThan(20);
+  }
+
+  @Test
+  void loadersAreSlowedAndNotRefusedAndLeaveRoomForOthers() {
+    Stream users = running(CAPACITY / 5.0);
+    Stream loaders = crowd.spreadFrom(0);
+    loaders.keptOpen = CAPACITY;
+    crowd.run(3);
+    assertThat(loaders.refused.size()).isZero();
+    crowd.run(2);
+    assertThat(loaders.refused.size()).isZero();
+    assertThat(users.refused.size()).isLessThan(users.served.size() / 20);
+    assertThat(loaders.served.size() / 2).isGreaterThan(CAPACITY * 7 / 10);
+    assertThat(percentile(users.served, 99)).isLessThan(120);
+  }
+
+  @Test
+  void itIsTheGreedyClientThatIsRefusedAndHardlyTheModestOne() {
+    Stream modest = running(CAPACITY / 10.0);
+    Stream greedy = running(3 * CAPACITY);
+    crowd.run(2);
+    crowd.run(2);
+    assertThat(greedy.refused.size()).isPositive();
+    assertThat(modest.refused.size()).isLessThan(modest.served.size() / 100);
+  }
+
+  @Test
+  void slowLinksAreNoOverloadAndSuddenOnesAreSoonLearned() {
+    crowd.latencyMillis = 60;
+    Stream users = running(CAPACITY / 4.0);
+    crowd.run(3);
+    assertThat(users.refused.size()).isZero();
+
+    crowd.latencyMillis = 300;
+    crowd.run(8);
+    crowd.run(2);
+    assertThat(users.refused.size()).isZero();
+  }
+
+  private Stream running(double perSecond) {
+    Stream stream = crowd.spreadFrom(0);
+    stream.perSecond = perSecond;
+    crowd.run(1);
+    return stream;
+  }
+}
