@@ -4,7 +4,9 @@ import dev.piecewise.audit.wire.Reply;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What clients were told about each transfer, in three bits. Shared by every lane and every load. */
+/**
+ * What clients were told about each transfer, in three bits. Shared by every lane and every load.
+ */
 final class Outcomes {
   private static final Reply COMMITTED = new Reply.Status("COMMITTED");
 

@@ -8,12 +8,17 @@ import java.time.Duration;
  * @param transfersPerSecond offered, not committed; reads come on top
  * @param warmUp audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
- * @param connections from each lane to each node: this many for transfers, and at least four times as many
- *     for reads
+ * @param connections from each lane to each node: this many for transfers, and at least four times
+ *     as many for reads
  * @param habits how the clients differ from the benchmark's
  */
 public record Traffic(
-    double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections, Habits habits) {
+    double transfersPerSecond,
+    Duration warmUp,
+    Duration measured,
+    int lanes,
+    int connections,
+    Habits habits) {
   private static final double FIRST_SHARE = 0.02;
   private static final double RAMP_OF_WARM_UP = 0.8;
 

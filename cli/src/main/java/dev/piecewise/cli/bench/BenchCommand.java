@@ -1,8 +1,6 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Ledger;
-import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.ScratchCluster;

@@ -13,16 +13,17 @@ record BenchReport(
     boolean auditPassed,
     Figures figures,
     Costs costs,
-    Verdict audit) implements Report {
+    Verdict audit)
+    implements Report {
   /** What was run. */
   record Setting(
       int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond) {
- void print(PrintWriter out) {
-    out.printf(
-        "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
-        shards, nodes, accounts, zipf, seed);
-}
-}
+    void print(PrintWriter out) {
+      out.printf(
+          "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
+          shards, nodes, accounts, zipf, seed);
+    }
+  }
 
   BenchReport(Setting setting, Figures figures, Costs costs, Verdict audit) {
     this(

@@ -1,8 +1,8 @@
 package dev.piecewise.cli.bench;
 
-import java.io.PrintWriter;
 import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.store.server.node.NodeReport;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

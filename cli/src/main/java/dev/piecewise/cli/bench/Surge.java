@@ -74,7 +74,8 @@ final class Surge {
       Duration ramp = steps.isEmpty() ? start.warmUp() : STEP_RAMP;
       Figures figures =
           run.measure(traffic(rate, ramp, STEP_TIME, Habits.STANDARD.insisting(false))).figures();
-      // By when they were acknowledged: a backlog that drains after the step is no part of its rate.
+      // By when they were acknowledged: a backlog that drains after the step is no part of its
+      // rate.
       double committed =
           figures.timeline().stream().mapToLong(Figures.Second::committed).average().orElse(0);
       double answersPerCommit = 1 + (double) figures.declined() / Math.max(1, figures.committed());

@@ -60,7 +60,8 @@ record SurgeReport(
 
   /** A calm second loses nothing, and keeps the limit on waits unless it was missed before too. */
   static double secondsToRecover(List<Second> before, List<Second> after) {
-    double usualMs = before.stream().mapToDouble(Second::p99Ms).sorted().toArray()[before.size() / 2];
+    double usualMs =
+        before.stream().mapToDouble(Second::p99Ms).sorted().toArray()[before.size() / 2];
     double limitMs = Math.max(Figures.P99_LIMIT_MS, usualMs);
     for (int first = 0; first + CALM_SECONDS <= after.size(); first++) {
       if (after.subList(first, first + CALM_SECONDS).stream()

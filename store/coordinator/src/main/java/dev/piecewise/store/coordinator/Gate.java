@@ -1,12 +1,12 @@
 package dev.piecewise.store.coordinator;
 
-import dev.piecewise.store.coordinator.Window.Measure;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.Window.Measure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +39,9 @@ final class Gate {
   Gate(Routes routes, Settings settings) {
     this.routes = routes;
     this.settings = settings;
-    main = new Turnstile(settings, new Window(settings.door(), Measure.QUICKER_ANSWERS, Window.UNKNOWN));
+    main =
+        new Turnstile(
+            settings, new Window(settings.door(), Measure.QUICKER_ANSWERS, Window.UNKNOWN));
     onlyMain = List.of(main);
   }
 
@@ -90,7 +92,9 @@ final class Gate {
     return null;
   }
 
-  /** Frees the seats of a request that costs the shards nothing more for now. It may be repeated. */
+  /**
+   * Frees the seats of a request that costs the shards nothing more for now. It may be repeated.
+   */
   void leave(Pass pass) {
     if (pass.seatedAt == null) {
       return;

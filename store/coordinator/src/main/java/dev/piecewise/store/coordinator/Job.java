@@ -1,8 +1,6 @@
 package dev.piecewise.store.coordinator;
 
-import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.store.Store;
 
 /** An open request. It is either in a round, or parked with nothing of it in flight. */
 final class Job {

@@ -1,6 +1,5 @@
 package dev.piecewise.store.coordinator;
 
-import java.util.Optional;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

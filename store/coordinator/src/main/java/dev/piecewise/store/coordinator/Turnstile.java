@@ -59,8 +59,8 @@ final class Turnstile {
   }
 
   /**
-   * @param shedding whether to cut the queue short even if it is new. A connection replies in order,
-   *     so one request that waits holds up the refusals behind it
+   * @param shedding whether to cut the queue short even if it is new. A connection replies in
+   *     order, so one request that waits holds up the refusals behind it
    */
   void tick(long nowMillis, boolean shedding, Consumer<Pass> refuse) {
     Settings.Door door = settings.door();

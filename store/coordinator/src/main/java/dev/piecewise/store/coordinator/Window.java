@@ -151,7 +151,8 @@ final class Window {
     if (period == null || ++period.ticks < settings.periodTicks()) {
       return;
     }
-    measure(period, Math.clamp(nowMillis - period.startMillis, period.ticks, LONGEST_PERIOD_MILLIS));
+    measure(
+        period, Math.clamp(nowMillis - period.startMillis, period.ticks, LONGEST_PERIOD_MILLIS));
     if (isLate(delayMillis, measure)) {
       shrink();
     } else {

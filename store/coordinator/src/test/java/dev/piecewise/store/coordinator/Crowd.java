@@ -44,11 +44,13 @@ final class Crowd {
 
   private final ShardMap map =
       ShardMap.even(IntStream.range(0, SHARDS).mapToObj(List::of).toList());
-  private final List<Rig> rigs = IntStream.range(0, COORDINATORS).mapToObj(_ -> new Rig(map)).toList();
+  private final List<Rig> rigs =
+      IntStream.range(0, COORDINATORS).mapToObj(_ -> new Rig(map)).toList();
   private final Bytes[] keys = new Bytes[SHARDS];
   private final double[] processorFreeAt = new double[SHARDS];
   private final double[] lockFreeAt = new double[SHARDS];
-  private final PriorityQueue<Mail> mail = new PriorityQueue<>(Comparator.comparing(Mail::atMillis));
+  private final PriorityQueue<Mail> mail =
+      new PriorityQueue<>(Comparator.comparing(Mail::atMillis));
   private final List<Stream> streams = new ArrayList<>();
   private final Map<Long, Asked> asked = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -138,12 +140,13 @@ final class Crowd {
   private void serve(Rig rig, int shard, Object request) {
     if (nowMillis < deadUntilMillis[shard]) {
       if (request instanceof Shard.Prepare) {
-        reply(rig, deadUntilMillis[shard], new Shard.Leader(shard, shard, Shard.NO_LEADER));
+        reply(
+            rig, (double) deadUntilMillis[shard], new Shard.Leader(shard, shard, Shard.NO_LEADER));
       }
     } else if (request instanceof Shard.Probe) {
       reply(rig, work(shard, 0), new Shard.Leader(shard, shard, shard));
     } else if (request instanceof Shard.Prepare prepare) {
-      lockFreeAt[shard] = Math.max(lockFreeAt[shard], nowMillis) + lockMillis[shard];
+      lockFreeAt[shard] = Math.max(lockFreeAt[shard], (double) nowMillis) + lockMillis[shard];
       double doneMillis = Math.max(work(shard, workMillis[shard]), lockFreeAt[shard]);
       var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), Result.DONE));
       reply(rig, doneMillis, new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
@@ -152,7 +155,7 @@ final class Crowd {
 
   private double work(int shard, double millis) {
     int processor = shard / SHARDS_ON_A_PROCESSOR;
-    processorFreeAt[processor] = Math.max(processorFreeAt[processor], nowMillis) + millis;
+    processorFreeAt[processor] = Math.max(processorFreeAt[processor], (double) nowMillis) + millis;
     return processorFreeAt[processor];
   }
 

@@ -4,7 +4,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Judge;

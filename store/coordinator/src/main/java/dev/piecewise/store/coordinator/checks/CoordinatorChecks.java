@@ -130,13 +130,15 @@ public final class CoordinatorChecks implements Suite {
         Scene.small(Workload.threeIncrements())
             .with(Coordinators.QUEUEING)
             .refinement("refines.gate")
-            .reachesMark(COMMITTED, "waited at the gate", "refused: overload", "refused: too much work")
+            .reachesMark(
+                COMMITTED, "waited at the gate", "refused: overload", "refused: too much work")
             .search(Search.exhaustive(TIGHT.timers(1))),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .safety("safety.crowded")
             .clockReadings(0, 500)
-            .reachesMark(COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .reachesMark(
+                COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
             .search(Search.deep(LOOSE, 1000, 400)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)

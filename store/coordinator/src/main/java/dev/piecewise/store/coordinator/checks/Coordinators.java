@@ -19,23 +19,42 @@ public final class Coordinators {
   private static final Duration TICK = Duration.ofMillis(250);
 
   /** Withdraws at the first tick, and is in doubt at the second. */
-  public static final Settings HASTY = new Settings(TICK, Settings.Door.fixed(2), 0, 1, 1, 1, 1, 1, 9);
+  public static final Settings HASTY =
+      new Settings(TICK, Settings.Door.fixed(2), 0, 1, 1, 1, 1, 1, 9);
 
   /** The same, but it retries one conflict. */
-  static final Settings RETRYING = new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
+  static final Settings RETRYING =
+      new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
-  public static final Settings PATIENT = new Settings(TICK, Settings.Door.fixed(4), 2, 1, 1, 3, 5, 2, 9);
+  public static final Settings PATIENT =
+      new Settings(TICK, Settings.Door.fixed(4), 2, 1, 1, 3, 5, 2, 9);
 
   /** Patient, behind a gate that narrows to a seat at the first late answer, and soon refuses. */
   static final Settings CROWDED =
       new Settings(
-          Duration.ofMillis(1), new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1), 2, 1, 1, 3, 5, 2, 9);
+          TICK,
+          new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1),
+          2,
+          1,
+          1,
+          3,
+          5,
+          2,
+          9);
 
   /** Hasty, with one seat and room for one to wait. */
   static final Settings QUEUEING =
       new Settings(
-          Duration.ofMillis(1), new Settings.Door(1, 1, 1, 1 << 20, 0, 1, 1, 0, 1, 1), 0, 1, 1, 1, 1, 1, 9);
+          TICK,
+          new Settings.Door(1, 1, 1, 1 << 20, 0, 1, 1, 0, 1, 1),
+          0,
+          1,
+          1,
+          1,
+          1,
+          1,
+          9);
 
   private Coordinators() {}
 

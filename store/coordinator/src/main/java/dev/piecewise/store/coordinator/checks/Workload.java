@@ -1,12 +1,12 @@
 package dev.piecewise.store.coordinator.checks;
 
-import java.util.Collections;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.command;
 
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.List;

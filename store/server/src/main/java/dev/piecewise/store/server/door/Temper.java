@@ -13,7 +13,9 @@ final class Temper {
   /** A client with so many unanswered requests is not minding their waits. */
   private static final int FAR_AHEAD = 512;
 
-  /** A loader dribbles a little too. Beyond this it is for good: a swamped client looks like one. */
+  /**
+   * A loader dribbles a little too. Beyond this it is for good: a swamped client looks like one.
+   */
   private static final int TELLING_DRIBBLES = 16;
 
   private int unanswered;

@@ -65,7 +65,8 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
 
   private void send(int tag, Context context) {
     stages.set(tag, Stage.OPEN);
-    var request = new Store.Request(context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1);
+    var request =
+        new Store.Request(context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1);
     context.send(context.self(Store.COORDINATOR), request);
   }
 
