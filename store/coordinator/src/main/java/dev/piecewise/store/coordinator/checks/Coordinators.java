@@ -23,8 +23,7 @@ public final class Coordinators {
       new Settings(TICK, Settings.Door.fixed(2), 0, 1, 1, 1, 1, 1, 9);
 
   /** The same, but it retries one conflict. */
-  static final Settings RETRYING =
-      new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
+  static final Settings RETRYING = new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
   public static final Settings PATIENT =
@@ -33,28 +32,12 @@ public final class Coordinators {
   /** Patient, behind a gate that narrows to a seat at the first late answer, and soon refuses. */
   static final Settings CROWDED =
       new Settings(
-          TICK,
-          new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1),
-          2,
-          1,
-          1,
-          3,
-          5,
-          2,
-          9);
+          TICK, new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1), 2, 1, 1, 3, 5, 2, 9);
 
   /** Hasty, with one seat and room for one to wait. */
   static final Settings QUEUEING =
       new Settings(
-          TICK,
-          new Settings.Door(1, 1, 1, 1 << 20, 0, 1, 1, 0, 1, 1),
-          0,
-          1,
-          1,
-          1,
-          1,
-          1,
-          9);
+          TICK, new Settings.Door(1, 1, 1, 1 << 20, 0, 1, 1, 0, 1, 1), 0, 1, 1, 1, 1, 1, 9);
 
   private Coordinators() {}
 
