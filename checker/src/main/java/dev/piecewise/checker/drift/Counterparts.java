@@ -45,11 +45,19 @@ final class Counterparts {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
           Piece real = each.real().apply(model, part.addresses().toList());
-          return Optional.of(new Match(index, index + 1, real, each.damageGuards()));
+          return Optional.of(new Match(index, index + 1, hidingTheRest(real, part), each.damageGuards()));
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** The model's neighbours know nothing of any further interface that the real piece has. */
+  private static Piece hidingTheRest(Piece real, Part model) {
+    return real.hide(
+        real.composition().exported().stream()
+            .filter(face -> model.binding(face) == null)
+            .toArray(Interface<?>[]::new));
   }
 
   private Optional<Match> refined(Piece piece, int index) {

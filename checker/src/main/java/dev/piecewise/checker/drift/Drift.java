@@ -98,6 +98,15 @@ public final class Drift {
             .adding("Other failing runs that were tried, and not confirmed: " + heard + "."));
   }
 
+  /** The promises of a check about safety, with real pieces for all the models that have any. */
+  public Check withoutModels(Check check) {
+    Cast cast = Cast.of(check);
+    for (var next = cast.next(counterparts); next.isPresent(); next = cast.next(counterparts)) {
+      cast = next.get().after();
+    }
+    return cast.safety();
+  }
+
   /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */
   public static Optional<Check> find(String name, List<? extends Suite> suites) {
     Matcher derived = CAST_NAME.matcher(name);
