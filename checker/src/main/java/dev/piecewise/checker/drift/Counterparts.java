@@ -8,6 +8,7 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.plan.Identity;
+import dev.piecewise.machine.Interface;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,7 +46,8 @@ final class Counterparts {
       for (Counterpart each : declared) {
         if (each.model().isInstance(model)) {
           Piece real = each.real().apply(model, part.addresses().toList());
-          return Optional.of(new Match(index, index + 1, hidingTheRest(real, part), each.damageGuards()));
+          return Optional.of(
+              new Match(index, index + 1, hidingTheRest(real, part), each.damageGuards()));
         }
       }
     }

@@ -1,17 +1,19 @@
 package dev.piecewise.store.proof;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.Options;
-import java.nio.file.Path;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.drift.Drift;
+import dev.piecewise.checker.module.Part;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
-import dev.piecewise.checker.Suite;
-import static org.assertj.core.api.Assertions.assertThat;import dev.piecewise.checker.module.Part;
-
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -32,7 +34,9 @@ class CounterpartsTest {
         .filter(check -> check.occasion() == Check.Occasion.ALWAYS)
         .filter(check -> modelsOf(check).anyMatch(MODELS::contains))
         .filter(check -> families.add(check.name().replaceFirst("(\\.[^.]+)\\..*", "$1")))
-        .map(check -> DynamicTest.dynamicTest(check.name(), () -> holds(drift.withoutModels(check))));
+        .map(
+            check ->
+                DynamicTest.dynamicTest(check.name(), () -> holds(drift.withoutModels(check))));
   }
 
   private static void holds(Check real) {
