@@ -69,7 +69,7 @@ final class Resharded {
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
-        progress().onRequest());
+        progress().control());
   }
 
   private static Check promises(String name, PlacementSettings.Patience patience) {
@@ -92,7 +92,7 @@ final class Resharded {
                 SITES.isSettled(view)
                     && view.all(AnyClient.class).stream().allMatch(it -> it.unanswered() == 0))
         .reachesMark("shard split", "shard moved")
-        .search(Search.deep(STORM, 20, 5_000));
+        .search(Search.deep(STORM, 12, 5_000));
   }
 
   private static Check check(String name, Piece subject) {

@@ -10,8 +10,10 @@ import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Outcome;
 import dev.piecewise.store.contracts.placement.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Asks for some changes in order, each at any desk and as often as it takes. With a window above 1
@@ -23,6 +25,11 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
   private final int window;
   private final TreeMap<Long, Outcome> outcomes = new TreeMap<>();
   private int asked;
+
+  /**
+   * The ids whose timers have fired. Asking without a pause would starve everyone else's timers.
+   */
+  private final TreeSet<Long> overdue = new TreeSet<>();
 
   public AnyOperator(List<Integer> nodes, List<Change> changes, int window) {
     this.nodes = List.copyOf(nodes);
@@ -44,6 +51,13 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
     Require.ofSender(answer.id() < asked, "only what was asked is answered");
     Outcome before = outcomes.put(answer.id(), answer.outcome());
     Require.ofSender(before == null || before.equals(answer.outcome()), "an id has one outcome");
+    context.cancel(answer.id());
+    overdue.remove(answer.id());
+  }
+
+  @Override
+  public void remind(Object id, Context context) {
+    overdue.add((Long) id);
   }
 
   @Override
@@ -54,16 +68,13 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
     if (asked < changes.size() && unanswered() < window) {
       actions.may("ask for the next change", step -> ask(asked++, step));
     }
-    for (int each = 0; each < asked; each++) {
-      int id = each;
-      if (!outcomes.containsKey((long) id)) {
-        actions.will("ask again for " + id, step -> ask(id, step));
-      }
-    }
+    overdue.forEach(id -> actions.will("ask again for " + id, step -> ask(id, step)));
   }
 
-  private void ask(int id, ModelContext step) {
+  private void ask(long id, ModelContext step) {
+    overdue.remove(id);
+    step.setTimer(id, Duration.ofSeconds(1));
     Ref<Placement.Answer> self = Placement.CLIENT.at(step.choose(nodes));
-    step.at(self).send(self.as(Placement.DESK), new Placement.Ask(id, changes.get(id), self));
+    step.at(self).send(self.as(Placement.DESK), new Placement.Ask(id, changes.get((int) id), self));
   }
 }
