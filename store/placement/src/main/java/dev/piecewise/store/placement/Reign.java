@@ -109,6 +109,7 @@ final class Reign {
       case TICK -> {
         roll.tick(register.draft().members().size());
         planner.tick();
+        hailTheSilent(context);
         if (register.hasRoom()) {
           foreman.giveUpOnTheDead(context);
           planner.plan(context);
@@ -117,6 +118,14 @@ final class Reign {
         context.setTimer(Reminder.TICK, settings.tick());
       }
     }
+  }
+
+  /** A node that has been away may know none of the nodes that now hold the directory. */
+  private void hailTheSilent(Context context) {
+    Chart chart = register.committed();
+    chart.members().stream()
+        .filter(member -> roll.isDown(member.id()))
+        .forEach(member -> tell(member.id(), chart.epoch(), Optional.empty(), context));
   }
 
   private void order(Context context) {
