@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -140,6 +141,17 @@ class SharedLogTest {
       }
     }
     assertThat(reported).isGreaterThan(10_000);
+  }
+
+  /** After a failed sync the kernel calls the pages clean, so a mere sync would save nothing. */
+  @Test
+  void aStartWritesTheLastBlockAgainBeforeItTrustsIt() throws IOException {
+    follow(3, 1);
+    var last = image().lastEntry();
+    Files.setLastModifiedTime(last.getKey(), FileTime.fromMillis(0));
+    open().close();
+    assertThat(Files.getLastModifiedTime(last.getKey()).toMillis()).isPositive();
+    assertThat(last.getKey()).hasBinaryContent(last.getValue());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.ReplicationSettings.Batching;
@@ -46,9 +47,21 @@ final class DamageChecks {
         Group.ofThree(new Demand(3, 1, 1))
             .promises("two-lost-logs")
             .faults(Faults.lossy().crashing(EMPTY_DISK))
-            .damageOnlyWhen("no lost log has begun to fill again", DamageChecks::noneIsRefilling)
+            .damageOnlyWhen("no election or repair is half done", DamageChecks::isBetweenActs)
             .reachesMark("too many logs lost")
-            .search(deep(STORMY.crashes(2).damagedDisks(2), 6_000)));
+            .search(onceOneLags(Search.deep(STORMY.crashes(2).damagedDisks(2), 6_000, 200))));
+  }
+
+  /** Only a commit that the third replica lacks can be lost, and random runs soon hand it over. */
+  private static Search onceOneLags(Search search) {
+    return search.from(
+        "a replica lacks a commit",
+        view ->
+            view.inFlight() == 0
+                && States.client(view).asked() == 1
+                && States.any(view, each -> each.stored() < States.client(view).highestApplied()),
+        deep(STORMY.crashes(0).damagedDisks(0), 50_000),
+        8);
   }
 
   private static Check losingALog(Check check) {
@@ -57,9 +70,13 @@ final class DamageChecks {
         view -> States.any(view, each -> isBlank(each) && each.applied() > 0 && !each.fetching()));
   }
 
-  private static boolean noneIsRefilling(View view) {
-    return (view.crashes() == 0 || view.inFlight() == 0)
-        && !States.any(view, each -> !each.trusted() && !isBlank(each));
+  /** A second loss is noticed only while the first log is still blank, and by a new election. */
+  private static boolean isBetweenActs(View view) {
+    List<Integer> leaders =
+        States.statuses(view).stream().map(ReplicaStatus::leader).distinct().toList();
+    return view.inFlight() == 0
+        && !States.any(view, each -> !each.trusted() && !isBlank(each))
+        && (view.crashes() > 0 || (leaders.size() == 1 && leaders.getFirst() != Log.NOBODY));
   }
 
   private static boolean isBlank(ReplicaStatus replica) {

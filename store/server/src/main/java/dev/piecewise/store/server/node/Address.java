@@ -14,6 +14,9 @@ public record Address(String host, int port) {
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
+    if (text == null) {
+      throw new IllegalArgumentException("an address is a text, HOST:PORT");
+    }
     if (!text.matches(".+:\\d{1,5}")) {
       throw new IllegalArgumentException("'" + text + "' is not HOST:PORT");
     }

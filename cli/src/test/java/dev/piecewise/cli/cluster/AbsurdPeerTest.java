@@ -1,0 +1,86 @@
+package dev.piecewise.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.Network;
+import dev.piecewise.runtime.net.Outbox;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Raft;
+import dev.piecewise.store.replication.Replication;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A peer whose frames and messages are well formed, and make no sense. */
+@Timeout(180)
+class AbsurdPeerTest implements Network.Listener {
+  @TempDir Path dir;
+
+  @Test
+  void theWorstThatNonsenseDoesIsARestart() throws Exception {
+    var cluster = TestCluster.start(dir, 1, 1);
+    var folder = new ClusterFolder(dir);
+    var config = folder.config().orElseThrow();
+    var home = new InetSocketAddress("127.0.9.66", 0);
+    var settings =
+        new Network.Settings(config.identity(), 66, home, Duration.ofSeconds(60), Duration.ZERO);
+    try (var stranger = new Network(settings, Codec.of(Replication.INTERFACES, List.of()), this)) {
+      try (var client = cluster.connect(0)) {
+        client.call("SET", "kept", "yes");
+      }
+      stranger.meet(0, config.node(0).peer().resolve());
+      Outbox outbox = stranger.newOutbox();
+
+      // Once in the log, this would stop the node at every start.
+      outbox.add(new Envelope(Log.REPLICA.at(0, "0"), new Log.Propose(1, "no batch")));
+      outbox.flush();
+      cluster.await(
+          "it is dropped",
+          _ -> cluster.marks("runtime: messages from afar to a local interface", 0) == 1);
+
+      var headless = new Raft.Append(9, 66, null, List.of(), 0, 0, 0, Optional.empty());
+      outbox.add(new Envelope(Raft.PEER.at(0, "0"), headless));
+      outbox.flush();
+      while (!Files.readString(folder.log(0)).contains("serves again")) {
+        Thread.sleep(50);
+      }
+      cluster.awaitHealthy();
+      try (var client = cluster.connect(0)) {
+        assertThat(client.call("GET", "kept")).isEqualTo(new Reply.Bulk("yes"));
+      }
+    } finally {
+      cluster.killAll();
+    }
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return false;
+  }
+
+  @Override
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {}
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void suspect(int node) {}
+
+  @Override
+  public void count(String event) {}
+
+  @Override
+  public void fail(Throwable cause) {}
+}
