@@ -13,6 +13,21 @@ copied snapshots, whose chunks are just such batches.
 Two more were found by reading, and are in [runtime-threads.md](runtime-threads.md): a created machine could start before its creator's handler had ended, and nothing
 held back an event loop that fed a stalled storage thread.
 
+**A failed sync was trusted at the next start.** Recovery read the last block from the page cache and synced the file. But after a failed sync Linux marks the pages
+clean, so the second sync succeeds and saves nothing. Recovery now writes that block again first. Found by reading; the test shows only that it is written.
+
+**RocksDB's native library lay in the data folder**, mapped into the process. A flipped byte there is a flipped byte in running code. It is now unlinked once loaded.
+
+**A folder with no `owner` file was claimed by whoever started on it**, stores and all. And RocksDB was left to take a lost `CURRENT` for a new database. Both were
+found by asking what each file's loss would do, and both are now reported.
+
+**The listener for RocksDB's background errors threw** in its Java wrapper on flush and manifest errors. It was new, and no test here fails a flush; the audit's failing
+disks found it within half an hour. The flusher now polls the count of errors.
+
+**The scrub could be stricter than a start**, for a segment cut off within its header's padding, and would have set a good log aside. The fuzzer found it in 12 s.
+
+**One frame could have overflowed an inbox** and halted the node: room was checked for each frame, and 128 MiB holds millions of messages.
+
 ## Planted
 
 Each was planted once, in a copy of the tree, and was caught on that run.
@@ -33,5 +48,5 @@ Each was planted once, in a copy of the tree, and was caught on that run.
 
 ## Not covered
 
-Real power loss: torn blocks are made by hand, and nothing checks the syncs of folders or RocksDB's own. A failing `fdatasync` and a full disk: the one failure
-that is tested is a segment that cannot be created. Damage to RocksDB's files is left to its checksums. The decoders get generated damage, not coverage-guided fuzzing.
+These tests tear blocks by hand, and the one failure that they cause is a segment that cannot be created. Power loss, full disks and failing syncs are left to
+`./piecewise audit`. For damaged files see [damage.md](damage.md), and for the decoders [fuzzing.md](fuzzing.md).

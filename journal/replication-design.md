@@ -53,8 +53,7 @@ estimated from a running average of the entries.
 
 ## Known weaknesses
 
-- A follower whose table is slower than the leader's for good grows its log on disk without limit; nothing slows the leader.
-- A leader whose client is in the middle of a copy keeps the lead, and the shard waits for the copy.
+- Two others, a slow follower's endless log and a leader in mid-copy, have since been cured: see [laggards.md](laggards.md).
 - A removed replica that has not heard so polls until its node stops it. It disturbs nobody.
 - Replicas that were removed must not be created again empty under the same name while one with the old members on its disk can
   still start: together they could be "everyone".

@@ -8,7 +8,7 @@ RocksDB with its write-ahead log would do the same job, but would write each sho
 
 **A torn tail or damage?** Cutting the log at the first bad checksum turns one flipped bit into the silent loss of all that follows.
 
-- No block is begun until the last is synced. So a later block, anywhere, proves that the bad one had been whole: that is damage, and the node refuses to start.
+- No block is begun until the last is synced. So a later block, anywhere, proves that the bad one had been whole: that is damage, and the log is [set aside](damage.md).
 - Blocks start on 4 KiB boundaries, with a stamp made from their position and the segment's random salt. Neither a reused file's old blocks nor a client's
   bytes can pass for a later block, and a torn write cannot reach an earlier one. The padding costs 2 KiB a sync on average.
 - Each segment's header says where the previous one ended, and each block says which is the oldest segment needed. A missing file is noticed.

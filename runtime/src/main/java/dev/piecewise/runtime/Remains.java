@@ -47,7 +47,9 @@ public record Remains(Path folder) {
     Files.move(store, place, ATOMIC_MOVE);
     Folders.force(folder);
     log.warn(
-        "Set {} aside until its rows are copied from the other replicas, because {}.",
+        "Set {} aside until its rows are copied from the other replicas, because {}. If its shards"
+            + " stay unavailable, another replica is damaged too: keep that folder, and see Damaged"
+            + " disks in docs/running.md.",
         place,
         reason);
   }

@@ -123,7 +123,7 @@ final class Election {
     if (!count(support.from())) {
       return;
     }
-    if (log.members().hasMajorityIn(blank)) {
+    if (log.members().hasMajorityIn(blank) && !self.isVouchedFor()) {
       context.mark("too many logs lost");
     } else {
       stand(context);

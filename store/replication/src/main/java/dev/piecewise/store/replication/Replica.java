@@ -202,7 +202,7 @@ public final class Replica implements Machine<Object> {
           election.onHandover(context);
         }
       }
-      case Raft.AcceptRisk() -> self.becomeTrusted(context);
+      case Raft.AcceptRisk() -> self.vouch(context);
     }
   }
 

@@ -23,6 +23,7 @@ final class Standing {
   private final long incarnation;
   private long term;
   private boolean trusted;
+  private boolean vouchedFor;
 
   Standing(Context context) {
     node = context.self().node();
@@ -66,6 +67,16 @@ final class Standing {
       trusted = true;
       context.mark("suspect cleared");
     }
+  }
+
+  /** An operator accepts the loss of whatever this replica does not hold. */
+  void vouch(Context context) {
+    vouchedFor = true;
+    becomeTrusted(context);
+  }
+
+  boolean isVouchedFor() {
+    return vouchedFor;
   }
 
   void send(int peer, Raft.Message message, Context context) {
