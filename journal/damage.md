@@ -37,8 +37,8 @@ ourselves, with `O_DIRECT`, since the page cache would vouch for rotten sectors.
 A flip in a stopped node's table is invisible at its start, so it would have said `up` while damaged, and been taken as leave to touch the next disk. The first pass
 therefore runs at 256 MiB/s, and the node is `recovering` until it ends. Its replicas count meanwhile, since every read is checked anyway.
 
-`FlippedBytesTest` flips bits in every file of both stores, and demands a report or every row. Its first draft fell short of its own count of reports (19 of 120 flips in
-the log), because a small log is mostly padding; flips at the start of pages were added.
+`FlippedBytesTest` flips bits in every file of both stores, and demands a report or every row. Its first draft fell short of its own count of reports (19 for
+the log, where it demanded over 60), because a small log is mostly padding; flips at the start of pages were added.
 
 ## Two damaged disks
 
