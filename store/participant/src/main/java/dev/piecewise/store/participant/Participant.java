@@ -84,7 +84,7 @@ public final class Participant implements Machine<Object> {
 
   /** The slot that a row of a participant's table belongs to, if it belongs to one. */
   public static OptionalInt slotOf(Disk.Row row) {
-    return RowKeys.ownedWith(Span.ALL).stream().anyMatch(rows -> rows.contains(row.key()))
+    return RowKeys.hasSlot(row.key())
         ? OptionalInt.of(RowKeys.slotIn(row.key()))
         : OptionalInt.empty();
   }

@@ -124,6 +124,10 @@ public final class RowKeys {
     return row.slice(PLACE_BYTES, row.length());
   }
 
+  static boolean hasSlot(Bytes row) {
+    return row.at(0) >= BODY && row.at(0) <= ID;
+  }
+
   static int slotIn(Bytes row) {
     return (row.at(1) << Byte.SIZE) | row.at(2);
   }

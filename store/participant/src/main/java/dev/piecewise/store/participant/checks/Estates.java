@@ -42,7 +42,7 @@ record Estates(ShardMap founding) {
   boolean nothingIsLeftBehind(View view) {
     return view.all(TableModel.class).stream()
         .filter(table -> slotsOf(table).isPresent() && rowOf(table, Stored.Bequest.class).isEmpty())
-        .allMatch(table -> table.committed().rows().stream().allMatch(row -> belongs(row, table)));
+        .allMatch(table -> ownRows(table).count() == table.committed().rows().size());
   }
 
   /** The directory erases such a child. */
@@ -62,14 +62,15 @@ record Estates(ShardMap founding) {
   }
 
   private long keysIn(TableModel table) {
-    return table.committed().rows().stream()
+    return ownRows(table)
         .filter(row -> row.value() instanceof Stored.Data(Cell cell) && cell.isPresent())
-        .filter(row -> belongs(row, table))
         .count();
   }
 
-  private boolean belongs(Disk.Row row, TableModel table) {
-    return Participant.slotOf(row).stream().allMatch(slotsOf(table).orElseThrow()::contains);
+  private Stream<Disk.Row> ownRows(TableModel table) {
+    Span slots = slotsOf(table).orElseThrow();
+    return table.committed().rows().stream()
+        .filter(row -> slots.contains(Participant.slotOf(row).orElse(slots.first())));
   }
 
   /** Whether the slot's lineage has tables in this check, and is not just a model. */

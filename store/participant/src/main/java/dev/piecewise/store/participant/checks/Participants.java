@@ -37,6 +37,15 @@ public final class Participants {
           ANY,
           Optional.empty());
 
+  /** A copy takes several pages, but slots can be given up with any amount of work in hand. */
+  static final Settings ROOMY =
+      new Settings(
+          PLAIN.limits(),
+          TIGHT.patience(),
+          new Settings.Copying(3, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
+          ANY,
+          Optional.empty());
+
   private Participants() {}
 
   /** Plain settings with room for only so many requests. */

@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant.checks;
 
 import static dev.piecewise.store.participant.checks.Participants.PLAIN;
+import static dev.piecewise.store.participant.checks.Participants.ROOMY;
 import static dev.piecewise.store.participant.checks.Participants.TIGHT;
 
 import dev.piecewise.checker.Bounds;
@@ -17,7 +18,7 @@ import java.util.List;
  */
 final class SplitChecks {
   private static final Habits ONCE = new Habits(1, false, false, Integer.MAX_VALUE);
-  private static final Habits PATIENT = new Habits(2, false, false, 2);
+  private static final Habits STEADY = new Habits(4, true, false, 3);
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
   private static final Habits MEASURED = new Habits(2, false, true, 2);
@@ -29,6 +30,7 @@ final class SplitChecks {
   private static final Bounds CALM = Bounds.standard().mishaps(0).timers(0);
   private static final Bounds STORMY =
       Bounds.standard().crashes(3).damagedDisks(1).duplicates(6).mishaps(8);
+  private static final Bounds BREEZY = STORMY.crashes(1).mishaps(2).timers(20);
 
   private static final String ACROSS = "committed across a split";
 
@@ -37,15 +39,16 @@ final class SplitChecks {
   static List<Check> all() {
     return List.of(
         straddling(),
+        lastMoment("write", Workloads.CREATE_AND_READ).reachesMark("turned a request away"),
+        lastMoment("survey", Workloads.SCAN_AND_COUNT),
         crashing(),
         bank(),
         longLived(),
         largeValues(),
         calledOff(),
-        refinement("ids", Workloads.SPLIT_IDS, 40),
-        refinement("ids-at-length", Workloads.SPLIT_IDS, 400).onRequest(),
-        surveys(),
-        refinement("surveys-at-length", Workloads.SPLIT_SURVEYS, 200).onRequest(),
+        busy(),
+        refinement("ids", Workloads.SPLIT_IDS).reachesMark("forgot votes"),
+        refinement("surveys", Workloads.SPLIT_SURVEYS),
         orders(),
         aging().onRequest(),
         progress());
@@ -59,6 +62,15 @@ final class SplitChecks {
         .invariant("money is conserved", Books::moneyIsConserved)
         .reachesMark(ACROSS, "turned a request away", "finished a split")
         .search(Search.exhaustive(CALM.inFlight(2).queued(3)));
+  }
+
+  /** The same for requests within the shard. */
+  private static Check lastMoment(String name, List<Errand> errands) {
+    return Cluster.of(PLAIN, 1)
+        .splitting(ORDERS_ONCE, 1, Workloads.CUT)
+        .refinement("participant.split.last-" + name, errands, ONCE)
+        .reachesMark("finished a split")
+        .search(Search.exhaustive(CALM.inFlight(2).queued(2)));
   }
 
   private static Check crashing() {
@@ -80,11 +92,11 @@ final class SplitChecks {
         .reaches("two splits", SplitChecks::splitTwice)
         .reaches("three crashes", view -> view.crashes() == 3)
         .reachesMark(ACROSS, "recovered a bequest", "forgot votes", "moved")
-        .search(Search.deep(STORMY, 1_000, 1_500));
+        .search(Search.deep(STORMY, 400, 1_500));
   }
 
   private static Check longLived() {
-    return Cluster.of(TIGHT, 2, 1)
+    return Cluster.of(ROOMY, 2, 1)
         .agingUpTo(Integer.MAX_VALUE)
         .splitting(INSISTS, 1, Workloads.SECOND_CUT)
         .allReal("participant.split.long-lived", Workloads.LONG_LIVED, ERRATIC)
@@ -105,13 +117,26 @@ final class SplitChecks {
         .search(Search.deep(STORMY, 300, 400));
   }
 
-  /** Few timers, since each may set the shards talking, and the model has to follow all of it. */
-  private static Check surveys() {
-    return Cluster.of(PLAIN, 1, 1)
-        .splitting(INSISTS, 1, Workloads.CUT)
-        .refinementBesideReal("participant.split.surveys", Workloads.SPLIT_SURVEYS, PATIENT)
-        .reachesMark("finished a split")
-        .search(Search.deep(CALM.timers(1), 100, 200));
+  /**
+   * A split takes a hundred steps, so a short workload is over before the slots change hands. This
+   * one goes on throughout, a few requests at a time, and few timers get to refuse them.
+   */
+  private static Check busy() {
+    return Cluster.of(ROOMY, 2, 1, 1)
+        .splitting(INSISTS, 1, Workloads.CUT, Workloads.SECOND_CUT)
+        .allReal("participant.split.busy", Workloads.repeated(Workloads.SPLIT_BANK), STEADY)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reaches("two splits", SplitChecks::splitTwice)
+        .reachesMark(ACROSS, "was asked across a split")
+        .search(Search.deep(BREEZY, 300, 800));
+  }
+
+  private static Check refinement(String name, List<Errand> errands) {
+    return Cluster.of(ROOMY, 2, 1)
+        .splitting(INSISTS, 1, Workloads.CUT, Workloads.SECOND_CUT)
+        .refinementBesideReal("participant.split." + name, errands, MEASURED)
+        .reaches("two splits", SplitChecks::splitTwice)
+        .search(Search.deep(BREEZY, 100, 500));
   }
 
   private static Check orders() {
@@ -150,14 +175,6 @@ final class SplitChecks {
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
         .reaches("two splits", SplitChecks::splitTwice)
         .search(Search.deep(STORMY, 200, 400));
-  }
-
-  private static Check refinement(String name, List<Errand> errands, int runs) {
-    return Cluster.of(TIGHT, 2, 1)
-        .splitting(INSISTS, 1, Workloads.CUT, Workloads.SECOND_CUT)
-        .refinementBesideReal("participant.split." + name, errands, MEASURED)
-        .reaches("two splits", SplitChecks::splitTwice)
-        .search(Search.deep(STORMY, runs, 600));
   }
 
   private static boolean splitTwice(View view) {

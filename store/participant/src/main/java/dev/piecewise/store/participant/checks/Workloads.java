@@ -165,6 +165,12 @@ final class Workloads {
   /** Two shards: the first part has a key on either side of the cut. */
   static final List<Errand> ONE_STRADDLER = List.of(split(0, HERE, ALSO_HERE, 2));
 
+  static final List<Errand> CREATE_AND_READ =
+      List.of(transact(0, 0, Part.of(new Op.Increment(UNSET, 1))), readVersion(UNSET));
+
+  static final List<Errand> SCAN_AND_COUNT =
+      List.of(new Errand.Scan(Cursors.of(HERE), 1), new Errand.Count(0));
+
   /** Three shards: parts on one side of each cut, across it, and cut along it. */
   static final List<Errand> SPLIT_BANK =
       List.of(
@@ -204,6 +210,7 @@ final class Workloads {
               Part.of(new Op.Delete(ALSO_HERE), new Op.Set(UNSET, ID)),
               Part.of(new Op.Get(THERE))),
           transact(0, 1, Part.of(new Op.Delete(HERE))),
+          transact(0, 2, Part.of(new Op.Increment(HERE, 1), new Op.Delete(UNSET))),
           new Errand.Scan(0, 1),
           new Errand.Scan(Cursors.of(HERE), 1),
           new Errand.Count(0),
@@ -211,6 +218,10 @@ final class Workloads {
           readVersion(HERE));
 
   private Workloads() {}
+
+  static List<Errand> repeated(List<Errand> errands) {
+    return Collections.nCopies(3, errands).stream().flatMap(List::stream).toList();
+  }
 
   private static Errand transfer(long stamp, long age, Bytes from, Bytes to, long amount) {
     return transact(stamp, age, Part.of(debit(from, amount)), Part.of(new Op.Add(to, amount)));
