@@ -10,9 +10,11 @@ final class Audit {
   private final Sweep sweep;
   private final Script script;
   private final Outcomes outcomes;
+  private final Gifts gifts;
   private final Findings findings;
 
-  Audit(Sweep sweep, Script script, Outcomes outcomes, Findings findings) {
+  Audit(Sweep sweep, Script script, Outcomes outcomes, Gifts gifts, Findings findings) {
+    this.gifts = gifts;
     this.sweep = sweep;
     this.script = script;
     this.outcomes = outcomes;
@@ -33,6 +35,7 @@ final class Audit {
         expected[transfer.to()] += transfer.amount();
       }
     }
+    gifts.audit(sweep, expected, touched);
     long money = checkBalances(touched, expected);
     checkJournal(committed);
     return new Verdict(

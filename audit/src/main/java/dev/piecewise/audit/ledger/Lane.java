@@ -95,13 +95,14 @@ final class Lane implements Pipeline.Listener<Try> {
 
   private Request nextRequest(long intendedNanos) {
     if (random.nextDouble(1 + traffic.habits().readsPerTransfer()) >= 1) {
-      int account = script.drawAccount(random);
+      long now = outcomes.offered();
+      int account = script.drawAccount(random, now);
       byte[] command = Resp.encode(List.of("GET", Script.key(account)));
-      return Request.read(command, intendedNanos, script.heat(account));
+      return Request.read(command, intendedNanos, script.heat(account, now));
     }
     long number = outcomes.nextNumber();
     Transfer transfer = script.transfer(number);
-    int heat = script.heat(transfer.from()) | script.heat(transfer.to());
+    int heat = script.heat(transfer.from(), number) | script.heat(transfer.to(), number);
     return Request.transfer(number, Resp.encode(transfer.command()), intendedNanos, heat);
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.audit.ledger;
 
+import java.util.Set;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
@@ -21,18 +22,21 @@ public final class Ledger {
   private final Sweep sweep;
   private final Findings findings = new Findings();
   private final Outcomes outcomes;
+  private final Gifts gifts;
   private final SplittableRandom arrivals;
   private final long[] opening;
 
   /** The seed fixes the ranking of accounts, their opening balances and the transfers. */
   public Ledger(Cluster cluster, int accounts, double zipfExponent, long seed) {
-    if (!(zipfExponent >= 0 && zipfExponent <= 2)) {
-      throw new IllegalArgumentException("the Zipf exponent must be from 0 to 2");
-    }
+    this(cluster, accounts, Skew.steady(zipfExponent), seed);
+  }
+
+  public Ledger(Cluster cluster, int accounts, Skew skew, long seed) {
     this.cluster = cluster;
-    this.script = new Script(cluster, accounts, zipfExponent, seed);
+    this.script = new Script(cluster, accounts, skew, seed);
     this.sweep = new Sweep(cluster);
     this.outcomes = new Outcomes(script, findings);
+    this.gifts = new Gifts(script, findings);
     this.arrivals = new SplittableRandom(~seed);
     this.opening = new long[accounts];
   }
@@ -78,6 +82,12 @@ public final class Ledger {
     return new Load(cluster, script, traffic, outcomes, arrivals, onlooker);
   }
 
+  /** Offers other kinds of work, at rates that go with the traffic's, and for as long. */
+  public SideLoad offerBeside(Traffic traffic, Set<Sideline> sidelines) {
+    var books = new Chores.Books(script, outcomes, gifts, findings);
+    return new SideLoad(cluster, traffic, sidelines, books, arrivals.split());
+  }
+
   /** The transfers that clients have heard to be committed so far. */
   public long acknowledged() {
     return outcomes.committed().cardinality();
@@ -93,7 +103,7 @@ public final class Ledger {
    * is below 0, and that exactly the committed transfers have journal entries.
    */
   public Verdict audit() throws IOException, InterruptedException {
-    return new Audit(sweep, script, outcomes, findings).run(opening);
+    return new Audit(sweep, script, outcomes, gifts, findings).run(opening);
   }
 
   static OptionalLong balanceIn(Reply reply) {

@@ -19,7 +19,7 @@ public final class Load implements AutoCloseable {
   }
 
   /** Time for the lanes to connect before the first request is due. */
-  private static final long LEAD_NANOS = 500_000_000;
+  static final long LEAD_NANOS = 500_000_000;
 
   private final long measuredFromNanos;
   private final List<Future<Waits>> lanes = new ArrayList<>();

@@ -20,6 +20,7 @@ final class Script {
 
   private final Cluster cluster;
   private final int accounts;
+  private final Skew skew;
   private final Zipf zipf;
   private final long transferSeed;
   private final long balanceSeed;
@@ -30,14 +31,15 @@ final class Script {
   /** Fresh even when the seed is not, since the cluster remembers the ids of earlier runs. */
   private final String run = padded(Long.toString(new SecureRandom().nextInt(1 << 25), RADIX), 5);
 
-  Script(Cluster cluster, int accounts, double zipfExponent, long seed) {
+  Script(Cluster cluster, int accounts, Skew skew, long seed) {
+    this.skew = skew;
     this.cluster = cluster;
     this.accounts = accounts;
     if (IntStream.range(0, accounts).allMatch(account -> onOneShard(0, account))) {
       throw new IllegalArgumentException("the ledger needs accounts on at least two shards");
     }
     var random = new SplittableRandom(seed);
-    this.zipf = new Zipf(accounts, zipfExponent);
+    this.zipf = new Zipf(accounts, skew.zipf());
     this.transferSeed = random.nextLong();
     this.balanceSeed = random.nextLong();
     this.stride = coprimeTo(accounts, random);
@@ -70,16 +72,22 @@ final class Script {
     var random = new SplittableRandom(transferSeed + number);
     while (true) {
       // Both are drawn again: keeping the first would make hot accounts pay more than they get.
-      int from = drawAccount(random);
-      int to = drawAccount(random);
+      int from = drawAccount(random, number);
+      int to = drawAccount(random, number);
+      if (skew.oneInAll()) {
+        boolean pays = random.nextBoolean();
+        from = pays ? moved(hottest(), number) : from;
+        to = pays ? to : moved(hottest(), number);
+      }
       if (!onOneShard(from, to)) {
         return new Transfer(id(number), from, to, 1 + random.nextInt(MOST_AMOUNT));
       }
     }
   }
 
-  int drawAccount(RandomGenerator random) {
-    return ranked(zipf.draw(random));
+  /** Draws as things are at the time of the transfer with this number. */
+  int drawAccount(RandomGenerator random, long number) {
+    return moved(ranked(zipf.draw(random)), number);
   }
 
   int hottest() {
@@ -87,13 +95,19 @@ final class Script {
   }
 
   /** One bit, at the account's rank, if it is among the {@link #HOTTEST}; otherwise none. */
-  int heat(int account) {
+  int heat(int account, long number) {
     for (int rank = 0; rank < hottest.length; rank++) {
-      if (hottest[rank] == account) {
+      if (moved(hottest[rank], number) == account) {
         return 1 << rank;
       }
     }
     return 0;
+  }
+
+  private int moved(int account, long number) {
+    return number < skew.movesEvery()
+        ? account
+        : (int) ((account + number / skew.movesEvery()) % accounts);
   }
 
   /** A permutation, because the stride has no factor in common with the number of accounts. */

@@ -36,16 +36,20 @@ public record Traffic(
     this(transfersPerSecond, warmUp, measured, lanes, connections, Habits.STANDARD);
   }
 
-  /**
-   * Transfers and reads, for one lane. The rate climbs through most of the warm-up: at full rate, a
-   * JVM that is still interpreting would leave a backlog for the measured part.
-   */
+  /** Transfers and reads, for one lane. */
   double requestsPerSecondAfter(long elapsedNanos) {
-    double rampNanos = RAMP_OF_WARM_UP * (double) warmUp.toNanos();
-    double share =
-        elapsedNanos >= rampNanos ? 1 : Math.max(FIRST_SHARE, (double) elapsedNanos / rampNanos);
     double swell = habits.swell().applyAsDouble((elapsedNanos - warmUp.toNanos()) / 1e9);
-    return share * swell * transfersPerSecond * (1 + habits.readsPerTransfer()) / lanes;
+    double transfers = shareAfter(elapsedNanos) * swell * transfersPerSecond;
+    return transfers * (1 + habits.readsPerTransfer()) / lanes;
+  }
+
+  /**
+   * The rate climbs through most of the warm-up: at full rate, a JVM that is still interpreting
+   * would leave a backlog for the measured part.
+   */
+  double shareAfter(long elapsedNanos) {
+    double rampNanos = RAMP_OF_WARM_UP * (double) warmUp.toNanos();
+    return elapsedNanos >= rampNanos ? 1 : Math.max(FIRST_SHARE, (double) elapsedNanos / rampNanos);
   }
 
   /** Goes on until it is stopped. */

@@ -12,7 +12,7 @@ final class Waits {
   private static final long WINDOW_NANOS = 10_000_000_000L;
 
   /** Stands for infinity: far beyond any wait that a lane sits through. */
-  private static final long NEVER_MICROS = 1_000_000_000;
+  static final long NEVER_MICROS = 1_000_000_000;
 
   private final long fromNanos;
   private final Load.Onlooker onlooker;
@@ -114,11 +114,11 @@ final class Waits {
     return windows.get(index);
   }
 
-  private static Histogram histogram() {
+  static Histogram histogram() {
     return new Histogram(NEVER_MICROS, 3);
   }
 
-  private static Spread spread(Histogram waits) {
+  static Spread spread(Histogram waits) {
     return new Spread(
         waits.getTotalCount(),
         millis(waits.getValueAtPercentile(50)),

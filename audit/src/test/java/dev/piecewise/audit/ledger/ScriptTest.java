@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptTest {
   private final Cluster cluster = new Cluster(List.of(), slot -> slot / 1024);
-  private final Script script = new Script(cluster, 1_000, Ledger.ZIPF, 7);
+  private final Script script = new Script(cluster, 1_000, Skew.steady(Ledger.ZIPF), 7);
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.6, 0.99, 1})
@@ -54,12 +54,12 @@ class ScriptTest {
 
   @Test
   void anotherSeedMakesAnotherAccountTheHottest() {
-    assertThat(new Script(cluster, 1_000, Ledger.ZIPF, 8).hottest()).isNotEqualTo(script.hottest());
+    assertThat(new Script(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8).hottest()).isNotEqualTo(script.hottest());
   }
 
   @Test
   void oneShardIsRefused() {
-    assertThatThrownBy(() -> new Script(new Cluster(List.of(), _ -> 0), 1_000, Ledger.ZIPF, 7))
+    assertThatThrownBy(() -> new Script(new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7))
         .hasMessageContaining("two shards");
   }
 

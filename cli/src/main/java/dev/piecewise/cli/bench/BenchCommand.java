@@ -1,5 +1,8 @@
 package dev.piecewise.cli.bench;
 
+import dev.piecewise.audit.ledger.Skew;
+import dev.piecewise.audit.ledger.Habits;
+import java.util.List;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
@@ -57,6 +60,19 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--zipf", paramLabel = "S", description = "The skew; 0 is uniform.")
   private double zipf = Ledger.ZIPF;
 
+  @Option(
+      names = "--traffic",
+      split = ",",
+      paramLabel = "KIND",
+      converter = Twist.ByWord.class,
+      description = {
+        "Changes the ledger: uniform; one-key, in every transfer; moving, hot spots every 2 s;"
+            + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a second.",
+        "Or adds to it: wide, TXN and MGET of 100 accounts; watch, loops; large, values; stock,"
+            + " MULTI/EXEC, SET and GET."
+      })
+  private List<Twist> twists = List.of();
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
   private Long seed;
 
@@ -88,8 +104,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    int lanes = Run.lanesFor(rate);
-    Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections));
+    Habits habits = Twist.habits(twists);
+    int lanes = Run.lanesFor(rate, habits);
+    Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections, habits));
     Report report;
     if (target.isGiven()) {
       if (!shape.isBlank()) {
@@ -119,8 +136,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (unavailable > 0) {
       throw new Exit(Exit.FAILED, unavailable + " shards do not serve: see status.");
     }
+    Skew skew = Exit.onBadInput(() -> Twist.skew(twists, zipf, rate));
     Ledger ledger =
-        Exit.onBadInput(() -> new Ledger(survey.forClients(), accounts, zipf, chosenSeed));
+        Exit.onBadInput(() -> new Ledger(survey.forClients(), accounts, skew, chosenSeed));
     progress("%s %,d accounts...".formatted(reuse ? "Reading" : "Opening", accounts));
     if (reuse) {
       ledger.adoptAccounts();
@@ -130,15 +148,15 @@ public final class BenchCommand implements Callable<Integer> {
 
     var setting =
         new BenchReport.Setting(
-            config.nodes().size(), config.shards(), accounts, zipf, chosenSeed, rate);
-    var run = new Run(config, ledger, setting, this::progress);
+            config.nodes().size(), config.shards(), accounts, skew.zipf(), chosenSeed, rate, twists.stream().map(Twist::word).toList());
+    var run = new Run(config, ledger, Twist.sidelines(twists), setting, this::progress);
     progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
     if (overload != null) {
       return new Surge(run, traffic).offer(overload);
     }
     Run.Measured measured = run.measure(traffic);
     progress("Auditing...");
-    return new BenchReport(setting, measured.figures(), measured.costs(), ledger.audit());
+    return new BenchReport(setting, measured, ledger.audit());
   }
 
   private void progress(String line) {

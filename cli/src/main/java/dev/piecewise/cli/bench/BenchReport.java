@@ -1,38 +1,49 @@
 package dev.piecewise.cli.bench;
 
+import java.util.SortedMap;
+import java.util.List;
 import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Figures.Spread;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
 
-/** The result of {@code bench}. It counts only if {@code auditPassed}. */
+/**
+ * The result of {@code bench}. It counts only if {@code auditPassed}.
+ *
+ * @param others the waits of each kind of request that ran beside the ledger
+ */
 record BenchReport(
     Setting setting,
     double committedPerSecond,
     boolean withinLimits,
     boolean auditPassed,
     Figures figures,
+    SortedMap<String, Spread> others,
     Costs costs,
     Verdict audit)
     implements Report {
   /** What was run. */
   record Setting(
-      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond) {
+      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond, List<String> traffic) {
     void print(PrintWriter out) {
       out.printf(
           "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
           shards, nodes, accounts, zipf, seed);
+      if (!traffic.isEmpty()) {
+        out.printf("Other traffic: %s.%n", String.join(", ", traffic));
+      }
     }
   }
 
-  BenchReport(Setting setting, Figures figures, Costs costs, Verdict audit) {
+  BenchReport(Setting setting, Run.Measured measured, Verdict audit) {
     this(
         setting,
-        figures.committedPerSecond(),
-        figures.withinLimits(),
+        measured.figures().committedPerSecond(),
+        measured.figures().withinLimits(),
         audit.passed(),
-        figures,
-        costs,
+        measured.figures(),
+ measured.others(),
+        measured.costs(),
         audit);
   }
 
@@ -67,6 +78,7 @@ record BenchReport(
     printRow(out, "reads", figures.reads());
     printRow(out, "ten hottest accounts", figures.hottest());
     printRow(out, "the worst of those", figures.worstOfHottest());
+    others.forEach((kind, waits) -> printRow(out, kind, waits));
     out.printf(
         "p99 is within its limit in %d of %d ten-second windows.%n%n",
         figures.windowsWithinLimit(), figures.windows().size());

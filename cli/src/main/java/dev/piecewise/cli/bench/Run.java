@@ -1,5 +1,10 @@
 package dev.piecewise.cli.bench;
 
+import dev.piecewise.audit.ledger.Sideline;
+import dev.piecewise.audit.ledger.SideLoad;
+import dev.piecewise.audit.ledger.Habits;
+import java.util.SortedMap;
+import java.util.Set;
 import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
@@ -16,25 +21,26 @@ import java.util.function.Consumer;
  * @param progress takes a line for whoever is watching
  */
 record Run(
-    ClusterConfig config, Ledger ledger, BenchReport.Setting setting, Consumer<String> progress) {
-  private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 20_000;
+    ClusterConfig config, Ledger ledger, Set<Sideline> sidelines, BenchReport.Setting setting, Consumer<String> progress) {
+  private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 25_000;
 
   /** How long a node may take to report its costs. */
   private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
 
-  record Measured(Figures figures, Costs costs) {}
+  record Measured(Figures figures, SortedMap<String, Figures.Spread> others, Costs costs) {}
 
-  static int lanesFor(double transfersPerSecond) {
-    return (int) Math.ceil(transfersPerSecond / TRANSFERS_PER_SECOND_FOR_A_LANE);
+  static int lanesFor(double transfersPerSecond, Habits habits) {
+    return (int) Math.ceil(transfersPerSecond * (1 + habits.readsPerTransfer()) / REQUESTS_PER_SECOND_FOR_A_LANE);
   }
 
   Measured measure(Traffic traffic) throws IOException, InterruptedException {
     try (Load load = ledger.offer(traffic)) {
+      SideLoad beside = ledger.offerBeside(traffic, sidelines);
       load.awaitWarmUp();
       Survey before = Survey.of(config, OVERLOADED_NODE);
       Figures figures = load.await();
       Survey after = Survey.of(config, OVERLOADED_NODE);
-      return new Measured(figures, Costs.between(before, after, figures.committed()));
+      return new Measured(figures, beside.await(), Costs.between(before, after, figures.committed()));
     }
   }
 }

@@ -51,7 +51,7 @@ final class Surge {
     Step peak = steps.stream().max(Comparator.comparing(Step::committedPerSecond)).orElseThrow();
     int seconds = Math.toIntExact(start.measured().toSeconds());
     Habits habits =
-        Habits.STANDARD
+        start.habits()
             .insisting(clients == Clients.STUBBORN)
             .swelling(
                 at ->
@@ -73,7 +73,7 @@ final class Surge {
     for (int fruitless = 0; fruitless < FRUITLESS_STEPS; rate *= STEP) {
       Duration ramp = steps.isEmpty() ? start.warmUp() : STEP_RAMP;
       Figures figures =
-          run.measure(traffic(rate, ramp, STEP_TIME, Habits.STANDARD.insisting(false))).figures();
+          run.measure(traffic(rate, ramp, STEP_TIME, start.habits().insisting(false))).figures();
       // By when they were acknowledged: a backlog that drains after the step is no part of its
       // rate.
       double committed =
@@ -90,6 +90,6 @@ final class Surge {
   }
 
   private Traffic traffic(double rate, Duration warmUp, Duration time, Habits habits) {
-    return new Traffic(rate, warmUp, time, Run.lanesFor(rate), start.connections(), habits);
+    return new Traffic(rate, warmUp, time, Run.lanesFor(rate, habits), start.connections(), habits);
   }
 }

@@ -101,6 +101,11 @@ class DemoAndBenchTest {
       String node = "127.0.0.1:" + cluster.port(1);
       assertThat(Verb.run("bench", "--connect", node, brief, "--reuse").succeeds().out())
           .contains("The audit passed");
+
+      String everything = "--traffic=one-key,moving,hot-reads,bursts,wide,watch,large,stock";
+      JsonNode mixed = cluster.run("bench", brief, everything, "--json").succeeds().json();
+      assertThat(mixed.get("audit_passed").asBoolean()).isTrue();
+      assertThat(mixed.at("/others/small GET/count").asLong()).isPositive();
     }
   }
 }
