@@ -1,12 +1,12 @@
 package dev.piecewise.audit.ledger;
 
-import java.util.Set;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**

@@ -54,12 +54,14 @@ class ScriptTest {
 
   @Test
   void anotherSeedMakesAnotherAccountTheHottest() {
-    assertThat(new Script(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8).hottest()).isNotEqualTo(script.hottest());
+    assertThat(new Script(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8).hottest())
+        .isNotEqualTo(script.hottest());
   }
 
   @Test
   void oneShardIsRefused() {
-    assertThatThrownBy(() -> new Script(new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7))
+    assertThatThrownBy(
+            () -> new Script(new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7))
         .hasMessageContaining("two shards");
   }
 

@@ -1,9 +1,8 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Habits;
-import java.util.List;
 import dev.piecewise.audit.ledger.Ledger;
+import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.ScratchCluster;
@@ -16,6 +15,7 @@ import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
@@ -67,7 +67,8 @@ public final class BenchCommand implements Callable<Integer> {
       converter = Twist.ByWord.class,
       description = {
         "Changes the ledger: uniform; one-key, in every transfer; moving, hot spots every 2 s;"
-            + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a second.",
+            + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a"
+            + " second.",
         "Or adds to it: wide, TXN and MGET of 100 accounts; watch, loops; large, values; stock,"
             + " MULTI/EXEC, SET and GET."
       })
@@ -106,7 +107,8 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Habits habits = Twist.habits(twists);
     int lanes = Run.lanesFor(rate, habits);
-    Traffic traffic = Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections, habits));
+    Traffic traffic =
+        Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections, habits));
     Report report;
     if (target.isGiven()) {
       if (!shape.isBlank()) {
@@ -148,7 +150,13 @@ public final class BenchCommand implements Callable<Integer> {
 
     var setting =
         new BenchReport.Setting(
-            config.nodes().size(), config.shards(), accounts, skew.zipf(), chosenSeed, rate, twists.stream().map(Twist::word).toList());
+            config.nodes().size(),
+            config.shards(),
+            accounts,
+            skew.zipf(),
+            chosenSeed,
+            rate,
+            twists.stream().map(Twist::word).toList());
     var run = new Run(config, ledger, Twist.sidelines(twists), setting, this::progress);
     progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
     if (overload != null) {

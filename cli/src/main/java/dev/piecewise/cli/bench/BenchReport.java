@@ -1,11 +1,11 @@
 package dev.piecewise.cli.bench;
 
-import java.util.SortedMap;
-import java.util.List;
 import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Figures.Spread;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.SortedMap;
 
 /**
  * The result of {@code bench}. It counts only if {@code auditPassed}.
@@ -24,7 +24,13 @@ record BenchReport(
     implements Report {
   /** What was run. */
   record Setting(
-      int nodes, int shards, int accounts, double zipf, long seed, double offeredPerSecond, List<String> traffic) {
+      int nodes,
+      int shards,
+      int accounts,
+      double zipf,
+      long seed,
+      double offeredPerSecond,
+      List<String> traffic) {
     void print(PrintWriter out) {
       out.printf(
           "%nThe ledger on %d shards in %d processes: %,d accounts, Zipf %s, seed %d.%n",
@@ -42,7 +48,7 @@ record BenchReport(
         measured.figures().withinLimits(),
         audit.passed(),
         measured.figures(),
- measured.others(),
+        measured.others(),
         measured.costs(),
         audit);
   }

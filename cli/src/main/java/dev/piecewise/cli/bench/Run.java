@@ -1,18 +1,18 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Sideline;
-import dev.piecewise.audit.ledger.SideLoad;
-import dev.piecewise.audit.ledger.Habits;
-import java.util.SortedMap;
-import java.util.Set;
 import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.Habits;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.SideLoad;
+import dev.piecewise.audit.ledger.Sideline;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +21,11 @@ import java.util.function.Consumer;
  * @param progress takes a line for whoever is watching
  */
 record Run(
-    ClusterConfig config, Ledger ledger, Set<Sideline> sidelines, BenchReport.Setting setting, Consumer<String> progress) {
+    ClusterConfig config,
+    Ledger ledger,
+    Set<Sideline> sidelines,
+    BenchReport.Setting setting,
+    Consumer<String> progress) {
   private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 25_000;
 
   /** How long a node may take to report its costs. */
@@ -30,7 +34,9 @@ record Run(
   record Measured(Figures figures, SortedMap<String, Figures.Spread> others, Costs costs) {}
 
   static int lanesFor(double transfersPerSecond, Habits habits) {
-    return (int) Math.ceil(transfersPerSecond * (1 + habits.readsPerTransfer()) / REQUESTS_PER_SECOND_FOR_A_LANE);
+    return (int)
+        Math.ceil(
+            transfersPerSecond * (1 + habits.readsPerTransfer()) / REQUESTS_PER_SECOND_FOR_A_LANE);
   }
 
   Measured measure(Traffic traffic) throws IOException, InterruptedException {
@@ -40,7 +46,8 @@ record Run(
       Survey before = Survey.of(config, OVERLOADED_NODE);
       Figures figures = load.await();
       Survey after = Survey.of(config, OVERLOADED_NODE);
-      return new Measured(figures, beside.await(), Costs.between(before, after, figures.committed()));
+      return new Measured(
+          figures, beside.await(), Costs.between(before, after, figures.committed()));
     }
   }
 }

@@ -51,7 +51,8 @@ final class Surge {
     Step peak = steps.stream().max(Comparator.comparing(Step::committedPerSecond)).orElseThrow();
     int seconds = Math.toIntExact(start.measured().toSeconds());
     Habits habits =
-        start.habits()
+        start
+            .habits()
             .insisting(clients == Clients.STUBBORN)
             .swelling(
                 at ->
