@@ -107,6 +107,11 @@ public record Conformance(Path scratch, Path excerpts) {
     } else if (progress.lost != null) {
       verdict = Verdict.INCONCLUSIVE;
       detail = progress.lost.getMessage();
+    } else if (follower.waiting() > 0) {
+      detail =
+          "The last "
+              + follower.waiting()
+              + " entries are unjudged: what they began has not ended.";
     }
     return new Finding(
         follower.name(), verdict, follower.explained(), detail, Optional.ofNullable(excerpt));

@@ -7,7 +7,7 @@ import java.util.Optional;
  * What came of one follower, or of a gap.
  *
  * @param messages how many the model explained
- * @param detail empty if it passed
+ * @param detail empty if all passed
  */
 public record Finding(
     String name, Verdict verdict, long messages, String detail, Optional<Path> excerpt) {

@@ -19,6 +19,11 @@ public sealed interface Follower permits Guided, Searching, Follower.Stranded {
   /** How many messages the model has taken, or been seen to send. */
   long explained();
 
+  /** How many of the latest entries cannot be judged until more is known of what came next. */
+  default int waiting() {
+    return 0;
+  }
+
   /** Stands in for a follower whose starting state cannot be had. */
   record Stranded(String name, String why) implements Follower {
     @Override

@@ -43,6 +43,11 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
   }
 
   @Override
+  public int waiting() {
+    return ahead.size();
+  }
+
+  @Override
   public void follow(Entry entry) {
     guide.foresee(entry);
     ahead.add(entry);

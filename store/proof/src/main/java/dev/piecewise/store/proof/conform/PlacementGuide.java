@@ -10,7 +10,7 @@ import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Outcome;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.PlacementModel;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Receipt;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ import java.util.Set;
  */
 final class PlacementGuide implements Guide<PlacementModel> {
   static final Boundary BOUNDARY =
-      new Boundary(Post.HOST, List.of(Placement.DESK, Placement.CLIENT));
+      new Boundary(Host.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT));
 
   private final Map<Long, Outcome> foreseen = new HashMap<>();
 

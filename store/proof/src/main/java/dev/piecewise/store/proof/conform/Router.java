@@ -8,8 +8,6 @@ import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.record.Recorded;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.table.Batch;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -55,8 +53,7 @@ final class Router {
     }
     var face = next.machine().face();
     if (!face.equals(Log.REPLICA)) {
-      boolean client = face.equals(Shard.REPLICA) || face.equals(Post.HOST);
-      return !client || sink.test(stack.client, entry(next, next.message()));
+      return sink.test(stack.client, entry(next, next.message()));
     }
     boolean more = sink.test(stack.log, entry(next, withDigest(next.message())));
     if (next.message() instanceof Log.Apply(long position, Batch batch)

@@ -45,10 +45,11 @@ final class ShardGuide implements Guide<ShardModel> {
    */
   private final Shelf<Attempt, Entry> earlyAborts;
 
-  private final OpenQueries queries = new OpenQueries();
+  private final OpenQueries queries;
 
   ShardGuide(Shelves shelves) {
     earlyAborts = shelves.create();
+    queries = new OpenQueries(shelves);
   }
 
   @Override
@@ -128,6 +129,10 @@ final class ShardGuide implements Guide<ShardModel> {
         var part = new PartName(attempt, slot);
         lineage.take(Move.of("forget, and tell " + to + " about " + part, attempt));
       }
+      case Shard.Keys page when !queries.has(page.attempt()) ->
+          queries.requireNotGivenUp(page.attempt());
+      case Shard.Counted count when !queries.has(count.attempt()) ->
+          queries.requireNotGivenUp(count.attempt());
       case Shard.Keys page -> explainPage(page, shardOf(sent.machine()), lineage);
       case Shard.Counted(Attempt count, var slots, long keys) ->
           lineage.take(Move.of("answer " + count + " for " + slots, count).choosing(keys));
@@ -147,8 +152,11 @@ final class ShardGuide implements Guide<ShardModel> {
 
   private void tell(
       Ref<?> asker, PartName part, boolean refused, Vote vote, Steering<ShardModel> lineage) {
-    if (!refused && lineage.model().voteOn(part).isEmpty()) {
-      cast(part, lineage);
+    if (lineage.model().voteOn(part).isEmpty()) {
+      queries.requireNotGivenUp(part.attempt());
+      if (!refused) {
+        cast(part, lineage);
+      }
     }
     String verb = refused && lineage.model().voteOn(part).isEmpty() ? "refuse " : "tell ";
     lineage.take(

@@ -14,7 +14,7 @@ import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +101,7 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
 
   private static Optional<Scope.Watch> watch(Ref<?> machine, List<Integer> sample, int founding) {
     Interface<?> face = machine.face();
-    if (face.equals(Post.HOST)) {
+    if (face.equals(Host.INTERFACES.getFirst())) {
       String directory = Group.nameOf(Group.DIRECTORY);
       return Optional.of(new Scope.Watch(directory, RecordingPlan::crossesPlacement, false));
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Whether some votes stay true, and leave the same contents, whichever of them commit and in
@@ -18,16 +19,21 @@ import java.util.OptionalLong;
  * <p>An operation sees only its own key, so the question is asked one key at a time.
  */
 record Commuting(Contents contents, Bytes key, List<Held> votes) {
-  /** Whether a vote may join some that commute with each other. All are true of the contents. */
-  static boolean mayJoin(Held newcomer, Collection<Held> held, Contents contents) {
-    for (Held other : held) {
+  /**
+   * Whether a vote may join some that commute with each other. All are true of the contents.
+   *
+   * @param naming gives at least those of them that name a key or an id
+   */
+  static boolean mayJoin(
+      Held newcomer, Function<Bytes, Collection<Held>> naming, Contents contents) {
+    for (Held other : newcomer.part().claim().map(it -> naming.apply(it.id())).orElse(List.of())) {
       if ((other.writes() || newcomer.writes()) && other.claimsSameIdAs(newcomer.part())) {
         return false;
       }
     }
     for (Op op : newcomer.part().ops()) {
       var votes = new ArrayList<Held>(List.of(newcomer));
-      for (Held other : held) {
+      for (Held other : naming.apply(op.key())) {
         if (other.touches(op.key())) {
           votes.add(other);
         }
@@ -57,8 +63,8 @@ record Commuting(Contents contents, Bytes key, List<Held> votes) {
   private boolean holdsForEverySubsetOf(List<Held> writers) {
     // Bit k of an index says that writer k has committed.
     var after = new ArrayList<Cell>(List.of(contents.cell(key)));
-    for (int done = 0; done >> writers.size() == 0; done++) {
-      Cell cell = done == 0 ? after.getFirst() : null;
+    for (int done = 1; done >> writers.size() == 0; done++) {
+      Cell cell = null;
       for (int last = 0; last < writers.size(); last++) {
         if ((done >> last & 1) == 1) {
           Cell reached = committing(writers.get(last), after.get(done ^ (1 << last)));
@@ -68,9 +74,7 @@ record Commuting(Contents contents, Bytes key, List<Held> votes) {
           cell = reached;
         }
       }
-      if (done > 0) {
-        after.add(cell);
-      }
+      after.add(cell);
       for (Held vote : votes) {
         int place = placeOf(vote, writers);
         if ((place < 0 || (done >> place & 1) == 0) && !staysTrue(vote, cell)) {

@@ -37,13 +37,4 @@ record Held(Part part, Judge judge, Vote vote, boolean writes) {
         && other.claim().isPresent()
         && part.claim().get().id().equals(other.claim().get().id());
   }
-
-  boolean overlaps(Part other) {
-    for (Op op : other.ops()) {
-      if (touches(op.key())) {
-        return true;
-      }
-    }
-    return claimsSameIdAs(other);
-  }
 }

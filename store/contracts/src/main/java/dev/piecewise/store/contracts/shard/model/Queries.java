@@ -9,12 +9,12 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -26,11 +26,13 @@ import java.util.function.Predicate;
  */
 final class Queries {
   private final SortedMap<Attempt, Query> open = new TreeMap<>();
+  private final KeyIndex<Attempt, Attempt> readsByKey = new KeyIndex<>();
+  private final SortedMap<Attempt, Survey> surveys = new TreeMap<>();
 
   private static final class Query {
     final Shard.Request request;
     final Ref<Shard.Reply> client;
-    final List<Vote> answers = new ArrayList<>();
+    final Set<Vote> answers = new HashSet<>();
 
     /** Null for a read. */
     final Survey survey;
@@ -52,34 +54,46 @@ final class Queries {
     Query query = open.computeIfAbsent(read.attempt(), _ -> new Query(read, read.client(), null));
     query.copies++;
     query.served |= served;
+    readsByKey.add(read.part(), read.attempt(), read.attempt());
   }
 
   void add(Attempt name, Shard.Request request, Ref<Shard.Reply> client, Survey survey) {
     open.computeIfAbsent(name, _ -> new Query(request, client, survey)).copies++;
+    surveys.putIfAbsent(name, survey);
   }
 
   void forget(Attempt name) {
-    open.remove(name);
+    Query query = open.remove(name);
+    surveys.remove(name);
+    if (query != null && query.request instanceof Shard.Read read) {
+      readsByKey.remove(read.part(), name);
+    }
   }
 
   /** Lets the reads that a change may have affected see the shard as it is now. */
   void look(Predicate<Part> affected, Function<Part, Optional<Vote>> certainVote) {
-    for (Query query : open.values()) {
-      if (query.served && query.request instanceof Shard.Read read && affected.test(read.part())) {
-        Optional<Vote> vote = certainVote.apply(read.part());
-        if (vote.isPresent() && !query.answers.contains(vote.get())) {
-          // In some fixed order, so that equal states look equal.
-          int place =
-              Collections.binarySearch(
-                  query.answers, vote.get(), Comparator.comparing(Vote::toString));
-          query.answers.add(Math.max(place, ~place), vote.get());
-        }
-      }
+    open.forEach(
+        (name, query) -> {
+          if (query.request instanceof Shard.Read read && affected.test(read.part())) {
+            lookFor(name, certainVote);
+          }
+        });
+  }
+
+  /** The same after the decision on a part. */
+  void lookAfter(Part decided, Function<Part, Optional<Vote>> certainVote) {
+    readsByKey.meeting(decided).forEach(name -> lookFor(name, certainVote));
+  }
+
+  void lookFor(Attempt read, Function<Part, Optional<Vote>> certainVote) {
+    Query query = open.get(read);
+    if (query.served) {
+      certainVote.apply(((Shard.Read) query.request).part()).ifPresent(query.answers::add);
     }
   }
 
   Collection<Survey> surveys() {
-    return open.values().stream().map(it -> it.survey).filter(it -> it != null).toList();
+    return surveys.values();
   }
 
   void offer(Actions actions, Lineage lineage, Contents contents) {
@@ -93,14 +107,19 @@ final class Queries {
     }
   }
 
-  private void offerRead(Actions actions, Shard.Read read, List<Vote> answers) {
+  private void offerRead(Actions actions, Shard.Read read, Set<Vote> answers) {
     Attempt name = read.attempt();
     Function<Vote, Shard.Reply> voted = vote -> new Shard.Voted(name, read.part().slot(), vote);
     if (!answers.isEmpty()) {
-      actions.will("answer " + name, it -> answer(name, voted.apply(it.choose(answers)), it));
+      actions.will(
+          "answer " + name, it -> answer(name, voted.apply(it.choose(inOrder(answers))), it));
     }
     actions.mishap(
         "be too busy for " + name, it -> answer(name, voted.apply(Vote.Refused.BUSY), it));
+  }
+
+  private static List<Vote> inOrder(Set<Vote> answers) {
+    return answers.stream().sorted(Comparator.comparing(Vote::toString)).toList();
   }
 
   /** A survey covers the slots of whichever shard owned its slot when it was taken. */
@@ -125,7 +144,7 @@ final class Queries {
     Query query = open.get(name);
     context.send(query.client, reply);
     if (--query.copies == 0) {
-      open.remove(name);
+      forget(name);
     }
   }
 }

@@ -66,6 +66,7 @@ public final class ShardModel implements SharedModel<Object> {
   /** The votes that wait for a decision. */
   private final SortedMap<PartName, Held> held = new TreeMap<>();
 
+  private final KeyIndex<PartName, Held> heldByKey = new KeyIndex<>();
   private final Queries queries = new Queries();
   private final Watermarks watermarks = new Watermarks();
   private final Hints hints = new Hints();
@@ -101,7 +102,7 @@ public final class ShardModel implements SharedModel<Object> {
       Part part = undecided.prepare().part();
       Ballot ballot = ballot(new PartName(undecided.prepare().attempt(), part.slot()));
       ballot.prepare = undecided.prepare();
-      held.put(
+      hold(
           ballot.name(),
           new Held(part, undecided.voter(), ballot.vote, ballot.vote instanceof Vote.Yes));
     }
@@ -180,7 +181,7 @@ public final class ShardModel implements SharedModel<Object> {
           undecided(attempt).forEach(ballot -> decide(ballot, commit));
       case Shard.Read read -> {
         queries.add(read, serves(member, read.part().slots(), read.client()));
-        look(read.part()::equals);
+        queries.lookFor(read.attempt(), this::certainVote);
       }
       case Shard.Scan scan ->
           survey(member, scan.attempt(), scan, Cursors.slotOf(scan.cursor()), scan.client());
@@ -240,7 +241,7 @@ public final class ShardModel implements SharedModel<Object> {
       Steps.willIf(due, actions, "refuse " + about, context -> tell(ballot, asker, context));
     }
     if (asker.face().equals(Shard.CLIENT)
-        && ballot.attempt.stamp() < oldestUndecidedStamp(lineage.slots)
+        && (held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
         && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
       actions.mishap("forget, and tell " + about, context -> forget(ballot, asker, context));
     }
@@ -270,7 +271,7 @@ public final class ShardModel implements SharedModel<Object> {
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
   private Optional<Vote> commutingVote(Part part, boolean writes) {
     return Optional.of(judged(part, writes))
-        .filter(newcomer -> Commuting.mayJoin(newcomer, held.values(), contents))
+        .filter(newcomer -> Commuting.mayJoin(newcomer, heldByKey::at, contents))
         .map(Held::vote);
   }
 
@@ -288,16 +289,21 @@ public final class ShardModel implements SharedModel<Object> {
         && commutingVote(ballot.prepare.part(), true).isPresent();
   }
 
-  /** Follows every change that bears on what may be read. */
-  private void look(Predicate<Part> affected) {
-    queries.look(affected, part -> commutingVote(part, false));
+  /** What a read would be told now, if that is certain. */
+  private Optional<Vote> certainVote(Part part) {
+    return commutingVote(part, false);
+  }
+
+  private void hold(PartName name, Held vote) {
+    held.put(name, vote);
+    heldByKey.add(vote.part(), name, vote);
   }
 
   private void cast(Ballot ballot) {
     Held vote = judged(ballot.prepare.part(), true);
     ballot.vote = vote.vote();
     if (!(ballot.vote instanceof Vote.No)) {
-      held.put(ballot.name(), vote);
+      hold(ballot.name(), vote);
       if (ballot.prepare.slots().size() == 1) {
         decide(ballot, true);
       }
@@ -307,18 +313,19 @@ public final class ShardModel implements SharedModel<Object> {
   private void decide(Ballot ballot, boolean commit) {
     PartName name = ballot.name();
     Held vote = held.remove(name);
+    heldByKey.remove(vote.part(), name);
     ballot.fellows.clear();
     Collection<Survey> surveys = queries.surveys();
     if (commit) {
       contents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(name, key, flips)));
     }
     surveys.forEach(survey -> survey.decided(name));
-    look(vote::overlaps);
+    queries.lookAfter(vote.part(), this::certainVote);
   }
 
   private void change(Member member, Judge next, Predicate<Part> affected) {
     member.judge = next;
-    look(affected);
+    queries.look(affected, this::certainVote);
   }
 
   private void tell(Ballot ballot, Ref<?> asker, ModelContext context) {

@@ -58,7 +58,7 @@ class CommutingTest {
       var held = new ArrayList<Held>();
       for (int tries = 0; tries < 6; tries++) {
         Held newcomer = anyVote(state, run % 2 == 0);
-        boolean joins = Commuting.mayJoin(newcomer, held, contents);
+        boolean joins = Commuting.mayJoin(newcomer, _ -> held, contents);
         held.add(newcomer);
         assertThat(joins).as("%s on %s", held, state).isEqualTo(allCommute(state, held));
         if (!joins) {

@@ -1,0 +1,132 @@
+package dev.piecewise.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.plant.Overlay;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.cli.bugs.Bugs;
+import dev.piecewise.cli.conform.ConformReport;
+import dev.piecewise.cli.conform.ConformReport.Model;
+import dev.piecewise.store.server.node.Json;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real clusters record, and {@code conform} judges them. */
+class ConformTest {
+  @TempDir Path folder;
+
+  @Test
+  void aClusterWithDataConformsThroughAKillASplitAndAMove() throws Exception {
+    try (var cluster = TestCluster.start(dir(), 4, 2);
+        var client = cluster.connect(0)) {
+      client.call("MSET", "old", "1", "older", "x".repeat(200_000));
+      client.call("TXN", "early", "ADD", "old", "1");
+      cluster.run("split", 0).succeeds();
+      cluster.run("conform").isRefused("has no recording");
+      cluster.killAll();
+
+      cluster.run("up", "--record", "all").succeeds();
+      try (var load = new Background(cluster)) {
+        load.awaitCommits();
+        int leader = cluster.status().shards().getFirst().leader();
+        cluster.kill(leader);
+        load.awaitCommits();
+        cluster.start(leader);
+        cluster.awaitHealthy();
+        cluster.run("split", 0).succeeds();
+        cluster.run("move", 0, "--to", "3,2,1").succeeds();
+        load.awaitCommits();
+        load.stopAndAudit();
+      }
+      try (var again = cluster.connect(1)) {
+        again.call("TXN", "early", "ADD", "old", "1");
+        again.call("MGET", "old", "older");
+        again.call("DBSIZE");
+        again.call("SCAN", "0", "COUNT", "5000");
+      }
+      assertThat(report(Verb.run(conform()), Exit.HELD).growing()).isTrue();
+    }
+    assertThat(report(Verb.run(conform()), Exit.HELD).models())
+        .allMatch(model -> model.messages() > 0)
+        .map(Model::name)
+        .contains(
+            "log of shard 4", "log of the directory", "shard 0 and its offspring", "placement");
+
+    Overlay tightened = plant("shard-model-without-escrow");
+    String excerpt = firstFailure(run(tightened, conform())).excerpt();
+    assertThat(run(tightened, "replay", excerpt).exitCode()).isEqualTo(Exit.FAILED);
+
+    Path records = dir().resolve("node-2.recording/life-1/records");
+    try (var file = new RandomAccessFile(records.toFile(), "rw")) {
+      file.setLength(file.length() / 2);
+    }
+    assertThat(report(Verb.run(conform()), Exit.INCONCLUSIVE).models())
+        .anyMatch(model -> model.detail().contains("node 2"));
+  }
+
+  @Test
+  void aBugThatTheLedgersAuditMissesFailsASample() throws Exception {
+    Overlay planted = plant("read-passes-a-prepared-write");
+    try {
+      run(planted, "up", "--dir", dir(), "--shards=2", "--record=50%", "--port", Ports.freeFor(3))
+          .succeeds();
+      Verb.run("bench", "--dir", dir(), "--rate=500", "--accounts=100", "--warm-up=1s", "--time=2s")
+          .succeeds();
+    } finally {
+      Verb.run("down", "--dir", dir());
+    }
+    Verb verb = Verb.run(conform());
+    assertThat(report(verb, Exit.FAILED).models())
+        .map(Model::name)
+        .doesNotContain("log of shard 1");
+    Model failed = firstFailure(verb);
+    assertThat(failed.name()).isEqualTo("shard 0 and its offspring");
+
+    Path excerpt = Files.move(Path.of(failed.excerpt()), folder.resolve("kept.excerpt"));
+    Folders.erase(dir());
+    Verb replay = run(planted, "replay", excerpt);
+    assertThat(replay.exitCode()).isEqualTo(Exit.FAILED);
+    assertThat(replay.out()).contains(failed.detail());
+  }
+
+  private Path dir() {
+    return folder.resolve("cluster");
+  }
+
+  private Object[] conform() {
+    return new Object[] {"conform", "--dir", dir(), "--out", folder.resolve("out"), "--json"};
+  }
+
+  private static ConformReport report(Verb conform, int exitCode) {
+    assertThat(conform.exitCode()).as(conform.out() + conform.err()).isEqualTo(exitCode);
+    return Json.read(conform.out(), ConformReport.class);
+  }
+
+  private static Model firstFailure(Verb conform) {
+    return report(conform, Exit.FAILED).models().stream()
+        .filter(model -> model.verdict().equals("fail"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Overlay plant(String bug) throws IOException {
+    return Bugs.plant(Bugs.named(bug), folder.resolve(bug));
+  }
+
+  private Verb run(Overlay planted, Object... arguments) throws Exception {
+    List<String> words = Stream.of(arguments).map(Object::toString).toList();
+    Path err = folder.resolve("err.txt");
+    Process process = Bugs.verb(planted, words).redirectError(err.toFile()).start();
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Verb(process.waitFor(), out, Files.readString(err));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.shard.Part;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Finds the things whose parts name a key or an id. A key and an id of one name go together. */
+final class KeyIndex<N extends Comparable<N>, T> {
+  private final Map<Bytes, NavigableMap<N, T>> byKey = new HashMap<>();
+
+  void add(Part part, N name, T thing) {
+    forEachKey(part, key -> byKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, thing));
+  }
+
+  void remove(Part part, N name) {
+    forEachKey(
+        part,
+        key -> {
+          NavigableMap<N, T> things = byKey.get(key);
+          if (things != null && things.remove(name) != null && things.isEmpty()) {
+            byKey.remove(key);
+          }
+        });
+  }
+
+  Collection<T> at(Bytes key) {
+    NavigableMap<N, T> things = byKey.get(key);
+    return things == null ? List.of() : things.values();
+  }
+
+  /** Those that have a key or an id in common with a part, each once. */
+  Collection<T> meeting(Part part) {
+    var all = new TreeMap<N, T>();
+    forEachKey(part, key -> all.putAll(byKey.containsKey(key) ? byKey.get(key) : Map.of()));
+    return all.values();
+  }
+
+  private static void forEachKey(Part part, Consumer<Bytes> action) {
+    part.claim().ifPresent(claim -> action.accept(claim.id()));
+    part.ops().forEach(op -> action.accept(op.key()));
+  }
+}
