@@ -45,9 +45,8 @@ final class Attempt {
     lossy = world.wiring().check.faults().network() == Faults.Network.LOSSY;
   }
 
-  /** Goes on from a place, noting new ones, and says whether every cue was followed exactly. */
+  /** Goes on from the place that its world is in, noting new ones, and says whether every cue was followed exactly. */
   boolean follow(Places.Place start, Places known) {
-    start.history().steps().forEach(world::take);
     places = known;
     ahead.addAll(start.ahead());
     cursor = start.cursor();

@@ -146,10 +146,12 @@ final class Steering {
 
   private void attempt(Places places, SplittableRandom random) {
     var tactics = new Tactics(random);
-    World world = rerun.newWorld();
-    var attempt = new Attempt(world, script, change, tactics, random);
+    Places.Place start = places.pick(tactics.loose);
+    World world = null;
     try {
-      boolean exact = attempt.follow(places.pick(tactics.loose), places);
+      world = rerun.resume(start.history());
+      var attempt = new Attempt(world, script, change, tactics, random);
+      boolean exact = attempt.follow(start, places);
       if (exact) {
         judge(world, attempt);
       }
@@ -165,7 +167,7 @@ final class Steering {
       // The judge of a refinement could not follow, or a predicate threw. Others may fare better.
     }
     attempts.incrementAndGet();
-    stepsWithoutGain.addAndGet(STEPS_TO_BEGIN + world.history().length());
+    stepsWithoutGain.addAndGet(STEPS_TO_BEGIN + (world == null ? 0 : world.history().length()));
   }
 
   /** Every cue has been followed, and nothing has gone wrong yet. */

@@ -1,5 +1,7 @@
 package dev.piecewise.checker.refine;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.refine.ModelStates.Node;
@@ -139,23 +141,30 @@ public final class Acceptor {
     return candidates;
   }
 
+  /** What the piece should have done usually begins like what it did. */
+  private static Comparator<String> likestFirst(String text) {
+    return Comparator.<String>comparingInt(it -> -Arrays.mismatch(it.toCharArray(), text.toCharArray()))
+        .thenComparing(Comparator.naturalOrder());
+  }
+
   private Found unexplained(List<Sighting> step, int at, Set<Candidate> candidates) {
     Sighting sighting = step.get(at);
     Event input =
         sighting.event() instanceof Event.Delivered && Renaming.namesIn(sighting.event()).isEmpty()
             ? sighting.event()
             : null;
+    String refused = Sighting.describe(step.subList(at, step.size()));
     List<String> allowed =
         candidates.stream()
             .flatMap(candidate -> candidate.state().on(input, null).stream())
             .filter(transition -> !transition.shown().isEmpty())
             .map(transition -> "\n  " + Sighting.describe(transition.shown()))
             .distinct()
-            .sorted()
+            .sorted(likestFirst("\n  " + refused))
             .toList();
     String detail =
         "The model has no whole step for: "
-            + Sighting.describe(step.subList(at, step.size()))
+            + refused
             + (allowed.isEmpty() ? "\nIt can do nothing visible there." : "\nIt allows there:")
             + String.join("", allowed.subList(0, Math.min(allowed.size(), MOST_ALTERNATIVES_SHOWN)))
             + (allowed.size() > MOST_ALTERNATIVES_SHOWN

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Options;
@@ -26,6 +27,12 @@ public final class Rerun {
 
   public World newWorld() {
     return session.newWorld(false);
+  }
+
+  /** A world that has taken some steps again, for a search to go on from. */
+  public World resume(History history) {
+    session.limitAcceptor();
+    return session.resume(history, 0, false, true);
   }
 
   /** The violation that a search of this check found, with the steps that its trace names. */
