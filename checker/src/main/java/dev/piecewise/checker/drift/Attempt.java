@@ -45,7 +45,10 @@ final class Attempt {
     lossy = world.wiring().check.faults().network() == Faults.Network.LOSSY;
   }
 
-  /** Goes on from the place that its world is in, noting new ones, and says whether every cue was followed exactly. */
+  /**
+   * Goes on from the place that its world is in, noting new ones, and says whether every cue was
+   * followed exactly.
+   */
   boolean follow(Places.Place start, Places known) {
     places = known;
     ahead.addAll(start.ahead());

@@ -3,6 +3,7 @@ package dev.piecewise.checker.drift;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Step;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -74,7 +76,20 @@ final class PuttingBack {
     }
     return replacements.isEmpty()
         ? Optional.empty()
-        : Optional.of(recurred ? confirmed("") : followed());
+        : Optional.of(withWhatIsLeft(recurred ? confirmed("") : followed()));
+  }
+
+  /** Those are drivers as a rule, but a model whose team has named no counterpart is left too. */
+  private Finding withWhatIsLeft(Finding finding) {
+    Check check = cast.safety();
+    List<Part> parts = check.surrounding(check.subject()).composition().parts();
+    String left =
+        IntStream.range(0, parts.size())
+            .filter(index -> parts.get(index).model() && cast.depths().get(index) == 0)
+            .mapToObj(index -> parts.get(index).name())
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return left.isEmpty() ? finding : finding.adding("No real piece is known for: " + left + ".");
   }
 
   private void advance(Cast.Change change, Rerun real, Counterexample next, boolean broke) {

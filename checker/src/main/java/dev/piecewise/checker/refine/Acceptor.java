@@ -1,7 +1,5 @@
 package dev.piecewise.checker.refine;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.refine.ModelStates.Node;
@@ -14,6 +12,8 @@ import dev.piecewise.checker.step.Sighting;
 import dev.piecewise.checker.step.Wiring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +143,8 @@ public final class Acceptor {
 
   /** What the piece should have done usually begins like what it did. */
   private static Comparator<String> likestFirst(String text) {
-    return Comparator.<String>comparingInt(it -> -Arrays.mismatch(it.toCharArray(), text.toCharArray()))
+    return Comparator.<String>comparingInt(
+            it -> -Arrays.mismatch(it.toCharArray(), text.toCharArray()))
         .thenComparing(Comparator.naturalOrder());
   }
 

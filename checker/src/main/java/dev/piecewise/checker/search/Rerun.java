@@ -1,6 +1,5 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Options;
@@ -12,6 +11,7 @@ import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
 import java.nio.file.Path;
 import java.util.List;
