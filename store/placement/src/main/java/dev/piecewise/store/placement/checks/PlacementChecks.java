@@ -18,6 +18,8 @@ import dev.piecewise.store.contracts.placement.Change.Unpin;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.TrueCharts;
+import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.PlacementSettings;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +68,7 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return List.of(resharding(), toAndFro(), upkeep(), progress());
+    return List.of(resharding(), toAndFro(), afterTwoMoves(), upkeep(), progress());
   }
 
   private static Check resharding() {
@@ -80,6 +82,24 @@ public final class PlacementChecks implements Suite {
     return refinement("placement.refines-model.to-and-fro", SMALL, Sites.CALM, TO_AND_FRO, 1)
         .reachesMark("replica wanted again while leaving")
         .search(Search.deep(STORM, 400, 1_500));
+  }
+
+  /** Crashes, old disks and deposed leaders, once there are old charts for them to bring back. */
+  private static Check afterTwoMoves() {
+    return refinement("placement.refines-model.after-two-moves", SMALL, Sites.CALM, TO_AND_FRO, 1)
+        .reachesMark("replica erased")
+        .search(
+            Search.deep(STORM, 3_000, 120)
+                .from(
+                    "a node is getting a replica back, while two directories think that they lead",
+                    view ->
+                        view.only(TrueCharts.class).latest().epoch() == 3
+                            && view.all(Directory.class).stream()
+                                    .filter(Directory::isServing)
+                                    .count()
+                                > 1,
+                    Search.deep(STORM.crashes(1).damagedDisks(0), 4_000, 500),
+                    20));
   }
 
   private static Check upkeep() {

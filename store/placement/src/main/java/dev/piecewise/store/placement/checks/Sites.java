@@ -144,7 +144,9 @@ public record Sites(Chart founding) {
               .toList();
       all = all.and(Shards.model(anywhere, shard.id(), children, Map.of(), ShardModel.Aging.NONE));
     }
-    return showingOnly(Placement.DESK, Placements.promising(all, founding));
+    return showingOnly(
+        Placement.DESK,
+        Placements.promising(all, founding).watchedBy("honest hosts", HonestHosts::new));
   }
 
   public static Piece showingOnly(Interface<?> face, Piece piece) {

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 public final class ReplicationChecks implements Suite {
   @Override
   public List<Check> checks() {
-    return Stream.of(DeepChecks.all(), ExhaustiveChecks.all(), DamageChecks.all())
+    return Stream.of(
+            DeepChecks.all(), ExhaustiveChecks.all(), DamageChecks.all(), RetirementChecks.all())
         .flatMap(List::stream)
         .toList();
   }
