@@ -32,12 +32,14 @@ final class RocksRows {
   private static final int FULL_BYTES = 256 << 10;
   private static final int SLACK_BYTES = 4 << 10;
   private static final int MOST_RANGES = 16;
+  private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
 
   private final RocksDB database;
   private final WriteOptions writing;
   private final Bytes prefix;
   private final Codec codec;
   private final Spiller spiller;
+  private final Reclaimer reclaimer;
   private final Object spilling = new Object();
 
   /** The newest first. Each leaves only once RocksDB has it. */
@@ -45,13 +47,20 @@ final class RocksRows {
 
   private Pending open = new Pending(SLACK_BYTES);
 
-  RocksRows(RocksDB database, WriteOptions writing, String owner, Codec codec, Spiller spiller) {
+  RocksRows(
+      RocksDB database,
+      WriteOptions writing,
+      String owner,
+      Codec codec,
+      Spiller spiller,
+      Reclaimer reclaimer) {
     this.database = database;
     this.writing = writing;
     // UTF-8 never uses this byte, so no prefix begins another.
     this.prefix = Bytes.of(owner).concat(Bytes.wrap(new byte[] {(byte) 0xff}));
     this.codec = codec;
     this.spiller = spiller;
+    this.reclaimer = reclaimer;
   }
 
   synchronized Object get(Bytes key) {
@@ -155,6 +164,9 @@ final class RocksRows {
   private void spill(Pending pending) {
     try (var batch = new WriteBatch(pending.bytes())) {
       for (Pending.Range range : pending.ranges()) {
+        if (range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0) {
+          reclaimer.erasing(prefixed(range.from()), prefixed(range.to()));
+        }
         batch.deleteRange(prefixed(range.from()), prefixed(range.to()));
       }
       pending.forEachSurvivor((key, value) -> add(batch, prefixed(key), value));

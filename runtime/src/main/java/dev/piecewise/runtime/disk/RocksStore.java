@@ -51,6 +51,7 @@ public final class RocksStore implements DiskStore {
   private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Spiller spiller;
+  private final Reclaimer reclaimer;
   private final Worker flushing;
 
   /**
@@ -74,6 +75,7 @@ public final class RocksStore implements DiskStore {
       throw failure(e);
     }
     spiller = new Spiller(onFailure);
+    reclaimer = new Reclaimer(database, onFailure);
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 
@@ -91,7 +93,7 @@ public final class RocksStore implements DiskStore {
   public Disk disk(String owner, Consumer<Object> synced) {
     RocksRows rows =
         owners.computeIfAbsent(
-            owner, _ -> new RocksRows(database, options.writing, owner, codec, spiller));
+            owner, _ -> new RocksRows(database, options.writing, owner, codec, spiller, reclaimer));
     return new RocksDisk(
         rows, encoders::get, reminder -> flushSealed(() -> synced.accept(reminder)));
   }
@@ -127,6 +129,7 @@ public final class RocksStore implements DiskStore {
       long restNanos = (System.nanoTime() - startNanos) * REST_PER_FLUSH;
       pauseNanos = Math.clamp(restNanos, pause.toNanos(), LONGEST_PAUSES * pause.toNanos());
       batch.forEach(Runnable::run);
+      reclaimer.flushed();
     } while (!closing.await(pauseNanos, TimeUnit.NANOSECONDS));
   }
 
@@ -154,6 +157,7 @@ public final class RocksStore implements DiskStore {
     closing.countDown();
     waiters.add(() -> {});
     flushing.join();
+    reclaimer.close();
     try (options;
         database) {
       if (spilled && !flushing.hasFailed()) {
