@@ -18,6 +18,7 @@ import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
 import dev.piecewise.audit.wire.Cluster;
+import dev.piecewise.audit.wire.Courier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,11 @@ public final class Trial {
         verdict.examples().stream()
             .limit(3)
             .forEach(example -> breaches.add(new Violation(WRONG_LEDGER, example)));
+        if (localFolder.isPresent()) {
+          try (var courier = new Courier(cluster.nodes(), 0, operator.recovery())) {
+            Census.take(courier).ifPresent(breaches::add);
+          }
+        }
       } catch (Breach breach) {
         breaches.add(breach.violation());
       } catch (IOException failure) {

@@ -47,8 +47,8 @@ public final class Courier implements Closeable {
       close();
       if (System.nanoTime() - startNanos > patience.toNanos()) {
         throw new IOException(
-            "no node answered %s %s within %d s; the last attempt met %s"
-                .formatted(command.get(0), command.get(1), patience.toSeconds(), obstacle));
+            "no node answered %.60s within %d s; the last attempt met %s"
+                .formatted(String.join(" ", command), patience.toSeconds(), obstacle));
       }
       current = (current + 1) % nodes.size();
       LockSupport.parkNanos(PAUSE.toNanos());
