@@ -30,7 +30,7 @@ public record Conformance(Path scratch, Path excerpts) {
   private static final int EXCERPT_ENTRIES = 200;
 
   /** Each thread keeps a few times this much of its shelves in memory. */
-  private static final long TURN_BYTES = 8 << 20;
+  private static final long TURN_BYTES = 2 << 20;
 
   /** One follower's part in a pass. */
   private static final class Progress {

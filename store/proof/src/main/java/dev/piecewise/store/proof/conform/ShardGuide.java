@@ -172,7 +172,7 @@ final class ShardGuide implements Guide<ShardModel> {
     };
     for (Shard.Prepare own : lineage.model().preparesOf(resolve.attempt())) {
       String name = "resolve " + nameOf(own) + " by slot " + resolve.slot() + " anyhow";
-      if (lineage.tryTo(Move.of(name, resolve.attempt()).choosing(choices))) {
+      if (lineage.tryTo(Move.of(name, resolve.attempt(), resolve.slot()).choosing(choices))) {
         return;
       }
     }

@@ -80,7 +80,7 @@ final class Ballot {
     if (vote == null || vote instanceof Vote.No || prepare == null) {
       return;
     }
-    for (int other : prepare.slots()) {
+    for (int other : actions.among(Integer.class, prepare.slots())) {
       if (other != slot) {
         String name = "resolve " + name() + " by slot " + other;
         boolean needed = held && !fellows.containsKey(other);

@@ -34,11 +34,9 @@ final class KeyIndex<N extends Comparable<N>, T> {
     return things == null ? List.of() : things.values();
   }
 
-  /** Those that have a key or an id in common with a part, each once. */
-  Collection<T> meeting(Part part) {
-    var all = new TreeMap<N, T>();
-    forEachKey(part, key -> all.putAll(byKey.containsKey(key) ? byKey.get(key) : Map.of()));
-    return all.values();
+  /** Visits those that have a key or an id in common with a part, once for each that they have. */
+  void forEachMeeting(Part part, Consumer<T> action) {
+    forEachKey(part, key -> at(key).forEach(action));
   }
 
   private static void forEachKey(Part part, Consumer<Bytes> action) {

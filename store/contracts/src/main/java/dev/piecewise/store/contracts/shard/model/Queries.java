@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,7 @@ import java.util.function.Predicate;
  */
 final class Queries {
   private final SortedMap<Attempt, Query> open = new TreeMap<>();
-  private final KeyIndex<Attempt, Attempt> readsByKey = new KeyIndex<>();
+  private final KeyIndex<Attempt, Query> readsByKey = new KeyIndex<>();
   private final SortedMap<Attempt, Survey> surveys = new TreeMap<>();
 
   private static final class Query {
@@ -48,13 +49,19 @@ final class Queries {
       this.client = client;
       this.survey = survey;
     }
+
+    void look(Function<Part, Optional<Vote>> certainVote) {
+      if (served) {
+        certainVote.apply(((Shard.Read) request).part()).ifPresent(answers::add);
+      }
+    }
   }
 
   void add(Shard.Read read, boolean served) {
     Query query = open.computeIfAbsent(read.attempt(), _ -> new Query(read, read.client(), null));
     query.copies++;
     query.served |= served;
-    readsByKey.add(read.part(), read.attempt(), read.attempt());
+    readsByKey.add(read.part(), read.attempt(), query);
   }
 
   void add(Attempt name, Shard.Request request, Ref<Shard.Reply> client, Survey survey) {
@@ -75,21 +82,20 @@ final class Queries {
     open.forEach(
         (name, query) -> {
           if (query.request instanceof Shard.Read read && affected.test(read.part())) {
-            lookFor(name, certainVote);
+            query.look(certainVote);
           }
         });
   }
 
-  /** The same after the decision on a part. */
+  /** The same after the decision on a part. The reads of a hot key are many, and mostly alike. */
   void lookAfter(Part decided, Function<Part, Optional<Vote>> certainVote) {
-    readsByKey.meeting(decided).forEach(name -> lookFor(name, certainVote));
+    var known = new HashMap<Part, Optional<Vote>>();
+    readsByKey.forEachMeeting(
+        decided, it -> it.look(part -> known.computeIfAbsent(part, certainVote)));
   }
 
   void lookFor(Attempt read, Function<Part, Optional<Vote>> certainVote) {
-    Query query = open.get(read);
-    if (query.served) {
-      certainVote.apply(((Shard.Read) query.request).part()).ifPresent(query.answers::add);
-    }
+    open.get(read).look(certainVote);
   }
 
   Collection<Survey> surveys() {
