@@ -9,6 +9,7 @@ import dev.piecewise.runtime.disk.TablesTarget;
 import dev.piecewise.runtime.net.FramesTarget;
 import dev.piecewise.runtime.record.RecordingsTarget;
 import dev.piecewise.store.server.command.CommandsTarget;
+import dev.piecewise.store.server.node.ChangesTarget;
 import dev.piecewise.store.server.node.ConfigTarget;
 import dev.piecewise.store.server.node.ValuesTarget;
 import dev.piecewise.store.server.resp.RequestsTarget;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 public enum Parser {
   REQUESTS(RequestsTarget::new),
   COMMANDS(CommandsTarget::new),
+  CHANGES(ChangesTarget::new),
   REPLIES(RepliesTarget::new),
   FRAMES(FramesTarget::new),
   VALUES(ValuesTarget::new),

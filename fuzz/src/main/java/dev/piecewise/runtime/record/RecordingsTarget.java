@@ -7,6 +7,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.codec.MalformedValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,9 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A node's recording. The first piece overwrites the start of its head, if it is not empty. Each
- * other is a record under a good checksum: a kind, a number and a payload; or with '!' first, raw
- * bytes.
+ * A node's recording, and its starting rows. The first piece overwrites the start of its head, if
+ * it is not empty. Each other is a record under a good checksum: a kind, a number and a payload; or
+ * with '!' first, raw bytes.
  */
 public final class RecordingsTarget implements Target {
   private static final Interface<String> FACE = Interface.of("face", String.class);
@@ -48,10 +49,16 @@ public final class RecordingsTarget implements Target {
     } catch (Gap _) {
       // Reported.
     }
+    try {
+      new StartingRows(life.resolve("records"), codec).read(_ -> {});
+    } catch (IOException | MalformedValue _) {
+      // Both are reported as a gap.
+    }
   }
 
   private static byte[] recordsOf(List<byte[]> pieces) {
     var records = new ByteArrayOutputStream();
+    long stamp = 0;
     for (byte[] piece : pieces) {
       if (piece.length >= 2 && piece[0] == '!') {
         records.write(piece, 1, piece.length - 1);
@@ -60,8 +67,7 @@ public final class RecordingsTarget implements Target {
         Kind kind = Kind.values()[Math.floorMod(piece[0], Kind.values().length)];
         var header = new byte[Records.HEADER_BYTES];
         int sum = Records.sumOf(payload, payload.length);
-        Records.putHeader(
-            ByteBuffer.wrap(header), records.size(), kind, piece[1], payload.length, sum);
+        Records.putHeader(ByteBuffer.wrap(header), stamp++, kind, piece[1], payload.length, sum);
         records.writeBytes(header);
         records.writeBytes(payload);
       }

@@ -61,6 +61,9 @@ record StartingRows(Path file, Codec codec) {
           return;
         }
         int keyBytes = records.number;
+        if (keyBytes < 0 || keyBytes > records.length) {
+          throw new IOException("a key is longer than its row");
+        }
         Object value = codec.decode(records.payload, keyBytes, records.length - keyBytes);
         reader.accept(new Disk.Row(Bytes.wrap(Arrays.copyOf(records.payload, keyBytes)), value));
       }

@@ -11,8 +11,6 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -192,22 +190,12 @@ class HostilePeersTest implements Network.Listener {
   }
 
   private static byte[] helloFrom(int node) {
-    return bytesOf(new Hello("cluster", node, 0).toFrame());
+    return LinkTest.bytesOf(new Hello("cluster", node, 0).toFrame());
   }
 
-  private static byte[] frameOf(int messages, String name) {
+  private static byte[] frameOf(int count, String name) {
     byte[] message = CODEC.encode(new Envelope(FACE.at(0, name), ""));
-    ByteBuf frame = Frames.begin(Frames.MESSAGES, 0);
-    for (int count = 0; count < messages; count++) {
-      frame.writeInt(message.length).writeBytes(message);
-    }
-    return bytesOf(Frames.seal(frame));
-  }
-
-  private static byte[] bytesOf(ByteBuf frame) {
-    byte[] bytes = ByteBufUtil.getBytes(frame);
-    frame.release();
-    return bytes;
+    return LinkTest.frameOf(Collections.nCopies(count, message).toArray(byte[][]::new));
   }
 
   @Override

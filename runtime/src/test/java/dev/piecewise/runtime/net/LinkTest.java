@@ -139,7 +139,7 @@ class LinkTest implements Network.Listener {
     }
   }
 
-  private static byte[] frameOf(byte[]... messages) {
+  static byte[] frameOf(byte[]... messages) {
     ByteBuf frame = Frames.begin(Frames.MESSAGES, 0);
     for (byte[] message : messages) {
       frame.writeInt(message.length).writeBytes(message);
@@ -147,7 +147,7 @@ class LinkTest implements Network.Listener {
     return bytesOf(Frames.seal(frame));
   }
 
-  private static byte[] bytesOf(ByteBuf frame) {
+  static byte[] bytesOf(ByteBuf frame) {
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     return bytes;

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 /** A host and a port, written {@code HOST:PORT}. */
 public record Address(String host, int port) {
   public Address {
+    ClusterConfig.require(host != null, "an address is written HOST:PORT");
     if (host.isBlank() || port < 1 || port > 65_535) {
       throw new IllegalArgumentException(host + ":" + port + " is not a valid HOST:PORT");
     }
@@ -14,9 +15,6 @@ public record Address(String host, int port) {
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
-    if (text == null) {
-      throw new IllegalArgumentException("an address is a text, HOST:PORT");
-    }
     if (!text.matches(".+:\\d{1,5}")) {
       throw new IllegalArgumentException("'" + text + "' is not HOST:PORT");
     }

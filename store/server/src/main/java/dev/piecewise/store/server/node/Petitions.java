@@ -59,7 +59,7 @@ final class Petitions implements Machine<Placement.Answer> {
     }
   }
 
-  private static Change parse(String verb, List<String> arguments) {
+  static Change parse(String verb, List<String> arguments) {
     String name = verb.toUpperCase(Locale.ROOT);
     if (name.equals("JOIN")) {
       ClusterConfig.require(
