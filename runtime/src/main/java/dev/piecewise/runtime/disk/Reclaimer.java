@@ -36,7 +36,11 @@ final class Reclaimer implements AutoCloseable {
         var limit = new Slice(to)) {
       List<Range> range = List.of(new Range(first, limit));
       erasedBytes.addAndGet(
-          database.getApproximateSizes(range, SizeApproximationFlag.INCLUDE_FILES)[0]);
+          database
+              .getApproximateSizes(
+                  range,
+                  SizeApproximationFlag.INCLUDE_FILES,
+                  SizeApproximationFlag.INCLUDE_MEMTABLES)[0]);
     }
   }
 

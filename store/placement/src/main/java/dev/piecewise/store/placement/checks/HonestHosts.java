@@ -38,13 +38,18 @@ final class HonestHosts implements Monitor {
       }
       case Event.Delivered(Ref<?> to, Tenancy.Left(int group)) ->
           erasingOn(to.node()).remove(group);
-      case Event.Sent(_, Post.Report report, _) -> reported(report.node(), report.ready());
+      case Event.Sent(_, Post.Report report, _) -> reported(report);
       case Event.Crashed(int node, _) -> erasing.remove(node);
       default -> {}
     }
   }
 
-  private void reported(int node, long ready) {
+  private void reported(Post.Report report) {
+    int node = report.node();
+    long ready = report.ready();
+    Require.that(
+        report.unsure().isPresent() || report.known() >= promised.getOrDefault(node, ready),
+        "a host is never sure of an older chart than it has been ready for");
     promised.merge(node, ready, Math::max);
     for (int id : erasingOn(node)) {
       Group group = charts.get(node).group(id).orElseThrow();

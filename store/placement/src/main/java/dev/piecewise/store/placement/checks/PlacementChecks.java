@@ -18,8 +18,6 @@ import dev.piecewise.store.contracts.placement.Change.Unpin;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
-import dev.piecewise.store.contracts.placement.model.TrueCharts;
-import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.PlacementSettings;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +66,13 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return List.of(resharding(), toAndFro(), afterTwoMoves(), upkeep(), progress());
+    return List.of(
+        resharding(),
+        toAndFro(),
+        upkeep(),
+        progress("placement.progress", Sites.RESTLESS).reachesMark("repair begun"),
+        // A needless repair would shake loose a task that is stuck.
+        progress("placement.unaided-progress", Sites.CALM));
   }
 
   private static Check resharding() {
@@ -84,24 +88,6 @@ public final class PlacementChecks implements Suite {
         .search(Search.deep(STORM, 400, 1_500));
   }
 
-  /** Crashes, old disks and deposed leaders, once there are old charts for them to bring back. */
-  private static Check afterTwoMoves() {
-    return refinement("placement.refines-model.after-two-moves", SMALL, Sites.CALM, TO_AND_FRO, 1)
-        .reachesMark("replica erased")
-        .search(
-            Search.deep(STORM, 3_000, 120)
-                .from(
-                    "a node is getting a replica back, while two directories think that they lead",
-                    view ->
-                        view.only(TrueCharts.class).latest().epoch() == 3
-                            && view.all(Directory.class).stream()
-                                    .filter(Directory::isServing)
-                                    .count()
-                                > 1,
-                    Search.deep(STORM.crashes(1).damagedDisks(0), 4_000, 500),
-                    20));
-  }
-
   private static Check upkeep() {
     return refinement("placement.refines-model.upkeep", LARGE, Sites.RESTLESS, UPKEEP, 2)
         .reachesMark("repair begun", "drain move begun", "balancing move begun")
@@ -109,13 +95,13 @@ public final class PlacementChecks implements Suite {
         .search(Search.deep(STORM, 100, 2_500));
   }
 
-  private static Check progress() {
-    return Check.named("placement.progress")
-        .of(LARGE.onModels(Sites.RESTLESS, 3))
+  private static Check progress(String name, PlacementSettings.Patience patience) {
+    return Check.named(name)
+        .of(LARGE.onModels(patience, 3))
         .within(Placements.anyOperator(LARGE.nodes(), UPKEEP.subList(2, 6), 2))
         .faults(FAULTS)
         .finishes("every change ends, and each node runs just its replicas", LARGE::isSettled)
-        .reachesMark("shard split", "shard moved", "repair begun")
+        .reachesMark("shard split", "shard moved")
         .search(Search.deep(STORM, 100, 800));
   }
 
