@@ -35,6 +35,9 @@ public final class NeededReplicas implements Monitor {
 
   private final TreeMap<Long, Integer> childBySplit = new TreeMap<>();
 
+  /** A split may be called off before it is first ordered. */
+  private final TreeSet<Long> splitsOff = new TreeSet<>();
+
   public NeededReplicas(Chart founding) {
     for (Group shard : founding.shards()) {
       claim(shard.id(), shard.epoch(), shard.members());
@@ -50,14 +53,17 @@ public final class NeededReplicas implements Monitor {
       case Event.Sent(Ref<?> to, Tenancy.Leave _, _) -> leave(Group.idOf(to.name()), to.node());
       case Event.Sent(Ref<?> to, Resharding.Move move, _) ->
           order(Group.idOf(to.name()), move.epoch(), move.members());
-      case Event.Sent(_, Resharding.Split split, _) -> {
+      case Event.Sent(_, Resharding.Split split, _) when !splitsOff.contains(split.epoch()) -> {
         childBySplit.put(split.epoch(), split.child().shard());
         order(split.child().shard(), split.epoch(), split.child().nodes());
       }
       case Event.Sent(_, Resharding.Moved(int shard, long epoch), _) -> finish(shard, epoch);
-      case Event.Sent(_, Resharding.SplitOff(_, long epoch), _)
-          when childBySplit.containsKey(epoch) ->
+      case Event.Sent(_, Resharding.SplitOff(_, long epoch), _) -> {
+        splitsOff.add(epoch);
+        if (childBySplit.containsKey(epoch)) {
           finish(childBySplit.get(epoch), Long.MAX_VALUE);
+        }
+      }
       default -> {}
     }
   }
