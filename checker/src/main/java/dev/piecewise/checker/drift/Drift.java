@@ -1,14 +1,11 @@
 package dev.piecewise.checker.drift;
 
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Part;
-import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.GaveUp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -65,8 +62,10 @@ public final class Drift {
           .allMatch(Part::model)) {
         neighbours = budget.supervise(() -> onRealCode(result, budget));
       }
-    } catch (Counterexample | GaveUp | CompositionError e) {
-      neighbours = Optional.of(Finding.undecided(e.getMessage(), violation.blames()));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The violation stands, whatever goes wrong in looking into it.
+      String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      neighbours = Optional.of(Finding.undecided(why, violation.blames()));
     }
     return new Diagnosis(
         neighbours.map(Finding::blames).orElse(violation.blames()), ownModel, neighbours);

@@ -2,13 +2,10 @@ package dev.piecewise.checker.memory;
 
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.search.Agenda;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URL;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +40,7 @@ public final class Fingerprints {
       List.of("java.vendor", "java.vm.name", "java.vm.version", "java.runtime.version", "os.arch");
 
   private final ClassLoader loader;
-  private final List<Path> classPath;
+  private final ClassPath classPath;
   private final Map<String, ClassFacts> facts = new ConcurrentHashMap<>();
 
   /** The checker's own reflection is on classes that the suite names, and its clock is effort. */
@@ -52,7 +49,7 @@ public final class Fingerprints {
   private String wholeClassPath;
 
   /** Reads each class once, so a later change shows only to a new instance. */
-  public Fingerprints(ClassLoader loader, List<Path> classPath) {
+  public Fingerprints(ClassLoader loader, ClassPath classPath) {
     this.loader = loader;
     this.classPath = classPath;
     checker = reachableFrom(Agenda.class, Verdicts.class);
@@ -60,14 +57,18 @@ public final class Fingerprints {
 
   /** For the classes of this process. */
   public static Fingerprints ofThisProcess() {
-    return new Fingerprints(
-        Fingerprints.class.getClassLoader(),
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(Path::of)
-            .toList());
+    return new Fingerprints(Fingerprints.class.getClassLoader(), ClassPath.ofThisProcess());
   }
 
   public Fingerprint of(Class<? extends Suite> suite) {
+    try {
+      return hash(suite);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      return new Unknowable("some class file cannot be read: " + e.getMessage());
+    }
+  }
+
+  private Fingerprint hash(Class<? extends Suite> suite) {
     var parts = new TreeMap<String, String>();
     JDK_PROPERTIES.forEach(name -> parts.put(name, System.getProperty(name)));
     parts.put("assertions", String.valueOf(suite.desiredAssertionStatus()));
@@ -143,15 +144,7 @@ public final class Fingerprints {
   /** Code that looks things up by name may depend on anything that is there to be found. */
   private String wholeClassPath() {
     if (wholeClassPath == null) {
-      var entries = new ArrayList<String>();
-      try {
-        for (Path entry : classPath) {
-          entries.add(Hashes.ofContents(entry));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      wholeClassPath = Hashes.of(entries);
+      wholeClassPath = classPath.hashOfContents();
     }
     return wholeClassPath;
   }

@@ -79,7 +79,7 @@ public final class Verdicts {
     } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
       write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
     }
-    if (result.verdict().passed()) {
+    if (result.verdict() == Verdict.EXHAUSTED || (result.verdict().passed() && given.isPresent())) {
       var classes = new Properties();
       classes.putAll(code.classes());
       write(folderOf(check).resolve(LAST_PASS), classes);

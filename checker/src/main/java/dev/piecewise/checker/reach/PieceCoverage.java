@@ -3,6 +3,7 @@ package dev.piecewise.checker.reach;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.module.Part;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +42,8 @@ public record PieceCoverage(String piece, List<Count> counts) {
   private static PieceCoverage of(
       String piece, List<Part> parts, Set<Interface<?>> faces, Set<Reached.Item> reached) {
     Set<Reached.Item> reachable =
-        Reachable.of(piece, parts, faces, kinds(reached, piece, Reached.Verb.SENDS));
+        Reachable.of(
+            piece, parts, faces, kinds(reached, piece, Reached.Verb.SENDS), machinesOf(parts));
     var counts = new ArrayList<Count>();
     for (Reached.Verb verb : Reached.Verb.values()) {
       Set<String> done = kinds(reached, piece, verb);
@@ -58,6 +60,24 @@ public record PieceCoverage(String piece, List<Count> counts) {
       counts.add(new Count(verb, done.size(), never));
     }
     return new PieceCoverage(piece, counts);
+  }
+
+  /** One of each binding. Those that are only ever created are made at a likely address. */
+  private static List<Class<?>> machinesOf(List<Part> parts) {
+    var machines = new ArrayList<Class<?>>();
+    for (Part part : parts) {
+      for (Part.Binding binding : part.bindings()) {
+        Interface<?> main = binding.faces().getFirst();
+        Ref<?> example =
+            part.addresses().filter(it -> it.face().equals(main)).findFirst().orElse(main.at(0));
+        try {
+          machines.add(binding.factory().apply(example).getClass());
+        } catch (RuntimeException _) {
+          // It insists on its true address. What it was seen to do still counts.
+        }
+      }
+    }
+    return machines;
   }
 
   private static Set<String> kinds(Set<Reached.Item> items, String piece, Reached.Verb verb) {

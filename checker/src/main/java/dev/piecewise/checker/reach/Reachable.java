@@ -2,7 +2,6 @@ package dev.piecewise.checker.reach;
 
 import dev.piecewise.checker.module.Part;
 import dev.piecewise.machine.Interface;
-import dev.piecewise.machine.Ref;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,7 +42,11 @@ final class Reachable {
    * @param all the interfaces of every piece
    */
   static Set<Reached.Item> of(
-      String piece, List<Part> parts, Set<Interface<?>> all, Set<String> sent) {
+      String piece,
+      List<Part> parts,
+      Set<Interface<?>> all,
+      Set<String> sent,
+      List<Class<?>> machines) {
     Set<Interface<?>> faces = new HashSet<>(all);
     parts.stream()
         .flatMap(Part::faces)
@@ -59,20 +62,8 @@ final class Reachable {
         .distinct()
         .flatMap(face -> kindsOf(face.messages()))
         .forEach(kind -> reachable.add(Reached.Verb.TAKES, kind));
-    for (Part part : parts) {
-      for (Part.Binding binding : part.bindings()) {
-        Ref<?> example =
-            part.addresses()
-                .filter(address -> address.face().equals(binding.faces().getFirst()))
-                .findFirst()
-                .orElse(
-                    binding
-                        .faces()
-                        .getFirst()
-                        .at(part.addresses().mapToInt(Ref::node).min().orElse(0)));
-        Class<?> machine = binding.factory().apply(example).getClass();
-        reachable.scan(machine.getName().replace('.', '/'), machine);
-      }
+    for (Class<?> machine : machines) {
+      reachable.scan(machine.getName().replace('.', '/'), machine);
     }
     return reachable.items;
   }

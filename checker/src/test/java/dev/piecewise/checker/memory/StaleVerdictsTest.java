@@ -14,6 +14,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,7 +106,7 @@ class StaleVerdictsTest {
     var loader = new URLClassLoader(urls.toArray(URL[]::new), getClass().getClassLoader());
     Class<? extends Suite> suite = loader.loadClass("Checks").asSubclass(Suite.class);
     Check check = suite.getConstructor().newInstance().checks().getFirst();
-    return new Build(check, new Fingerprints(loader, path).of(suite));
+    return new Build(check, new Fingerprints(loader, new ClassPath(path)).of(suite));
   }
 
   private void edit(String source, String from, String to) {
@@ -229,10 +230,24 @@ class StaleVerdictsTest {
   }
 
   @Test
+  void aBuildDuringARunShows() throws Exception {
+    Path classes = compile();
+    var path = new ClassPath(List.of(classes));
+    String before = path.stamp();
+    assertThat(path.stamp()).isEqualTo(before);
+    Files.copy(
+        classes.resolve("Rare.class"),
+        classes.resolve("Rarer.class"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(path.stamp()).isNotEqualTo(before);
+  }
+
+  @Test
   void aDamagedFileIsNotBelieved() throws Exception {
     Build build = pass(DECLARED);
     try (Stream<Path> files = Files.walk(folder.resolve("verdicts"))) {
-      Path file = files.filter(Files::isRegularFile).findFirst().orElseThrow();
+      Path file =
+          files.filter(it -> it.toString().endsWith(".declared-1")).findFirst().orElseThrow();
       Files.writeString(file, Files.readString(file).replace("sampled", "exhausted"));
     }
     assertThat(isRemembered(build, DECLARED)).isFalse();

@@ -160,7 +160,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
     List<String> arguments = plans.stream().map(Plan::verify).toList();
-    var memory = new Memory(verdicts, selected, this::say);
+    var memory = new Memory(verdicts, this::say);
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {

@@ -6,6 +6,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.memory.Changes;
+import dev.piecewise.checker.memory.ClassPath;
 import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.memory.Fingerprints;
 import dev.piecewise.checker.memory.Verdicts;
@@ -26,26 +27,31 @@ import java.util.function.Consumer;
 final class Memory {
   private final Verdicts verdicts;
   private final Consumer<String> say;
-  private final Map<Class<? extends Suite>, Fingerprints.Fingerprint> before = new HashMap<>();
-  private final Fingerprints atFirst = Fingerprints.ofThisProcess();
+  private final String classesAtFirst = ClassPath.ofThisProcess().stamp();
+  private final Map<Class<? extends Suite>, Fingerprints.Fingerprint> bySuite = new HashMap<>();
   private final Map<String, Changes> changes = new HashMap<>();
   private final Set<Reached.Item> reached = new HashSet<>();
 
-  Memory(Path folder, List<Catalogue.Entry> selected, Consumer<String> say) {
+  /** Null until it is needed: under --all, a search need not wait for it. */
+  private Fingerprints fingerprints;
+
+  Memory(Path folder, Consumer<String> say) {
     verdicts = new Verdicts(folder);
     this.say = say;
-    selected.forEach(entry -> before.computeIfAbsent(entry.suite(), atFirst::of));
-    before.forEach(
-        (suite, fingerprint) -> {
-          if (fingerprint instanceof Fingerprints.Unknowable(String why)) {
-            say.accept(
-                "The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
-          }
-        });
+  }
+
+  private Fingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
+    fingerprints = fingerprints == null ? Fingerprints.ofThisProcess() : fingerprints;
+    Fingerprints.Fingerprint found = fingerprints.of(suite);
+    if (found instanceof Fingerprints.Unknowable(String why)) {
+      say.accept("The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
+    }
+    return found;
   }
 
   Optional<Result> recall(Catalogue.Entry entry, Effort asked) {
-    if (!(before.get(entry.suite()) instanceof Fingerprints.Hash code)) {
+    if (!(bySuite.computeIfAbsent(entry.suite(), this::fingerprintOf)
+        instanceof Fingerprints.Hash code)) {
       return Optional.empty();
     }
     Optional<Verdicts.Remembered> found = verdicts.recall(entry.check(), code, asked);
@@ -64,34 +70,38 @@ final class Memory {
    * @param given empty if the checks were called off
    */
   void learn(List<Catalogue.Entry> entries, List<Result> results, Optional<Effort> given) {
-    if (entries.isEmpty()) {
-      return;
+    for (Catalogue.Entry entry : entries) {
+      reached.addAll(reachedBy(entry));
+      bySuite.computeIfAbsent(entry.suite(), this::fingerprintOf);
     }
     // Classes are loaded as they are needed, so a build during the run may have mixed two versions.
-    var fingerprints = Fingerprints.ofThisProcess();
-    var after = new HashMap<Class<? extends Suite>, Fingerprints.Fingerprint>();
-    IOException failure = null;
-    for (int index = 0; index < entries.size(); index++) {
-      Catalogue.Entry entry = entries.get(index);
-      Set<Reached.Item> items = ((Reached) entry.check().onlooker()).items();
-      reached.addAll(items);
-      if (after.computeIfAbsent(entry.suite(), fingerprints::of) instanceof Fingerprints.Hash code
-          && code.equals(before.get(entry.suite()))) {
-        if (results.get(index).violation().isPresent()) {
-          verdicts
-              .lastPass(entry.check())
-              .flatMap(then -> Changes.between(then, code, entry.check(), atFirst))
-              .ifPresent(found -> changes.put(entry.check().name(), found));
-        }
-        try {
-          verdicts.learn(results.get(index), code, given, items);
-        } catch (IOException e) {
-          failure = e;
+    if (!ClassPath.ofThisProcess().stamp().equals(classesAtFirst)) {
+      say.accept("Classes were rebuilt during this run, so its verdicts are not remembered.");
+      return;
+    }
+    try {
+      for (int index = 0; index < entries.size(); index++) {
+        Catalogue.Entry entry = entries.get(index);
+        if (bySuite.get(entry.suite()) instanceof Fingerprints.Hash code) {
+          noteChanges(results.get(index), code);
+          verdicts.learn(results.get(index), code, given, reachedBy(entry));
         }
       }
+    } catch (IOException e) {
+      say.accept("Some verdicts could not be remembered: " + e);
     }
-    if (failure != null) {
-      say.accept("Some verdicts could not be remembered: " + failure);
+  }
+
+  private static Set<Reached.Item> reachedBy(Catalogue.Entry entry) {
+    return ((Reached) entry.check().onlooker()).items();
+  }
+
+  private void noteChanges(Result result, Fingerprints.Hash code) {
+    if (result.violation().isPresent()) {
+      verdicts
+          .lastPass(result.check())
+          .flatMap(then -> Changes.between(then, code, result.check(), fingerprints))
+          .ifPresent(found -> changes.put(result.check().name(), found));
     }
   }
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.memory.ClassPath;
 import dev.piecewise.checker.memory.Fingerprints;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.bugs.Bugs;
-import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,17 +87,15 @@ class StoreDriftTest {
   }
 
   private List<String> staledBy(String bug) throws Exception {
-    var path = new ArrayList<>(List.of(plant(bug).folder()));
-    Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(Path::of)
-        .forEach(path::add);
+    var path = new ArrayList<>(ClassPath.ofThisProcess().entries());
+    path.addFirst(plant(bug).folder());
     var urls = new ArrayList<URL>();
     for (Path entry : path) {
       urls.add(entry.toUri().toURL());
     }
     try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
       var before = Fingerprints.ofThisProcess();
-      var after = new Fingerprints(loader, path);
+      var after = new Fingerprints(loader, new ClassPath(path));
       return Suite.all().stream()
           .map(Suite::getClass)
           .filter(
