@@ -60,6 +60,30 @@ class CoordinatorTest {
   }
 
   @Test
+  void aSplitCostsOneResendToTheChildAndDisturbsNoOtherPart() {
+    rig.ask(TRANSFER);
+    var route = new ShardMap.Range(1, 8191, new ShardMap.Owner(2, List.of(6, 7, 8), 1), 1);
+    rig.tell(new Shard.Rerouted(route));
+    rig.tell(new Shard.Rerouted(route));
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3, 6);
+    assertThat(rig.sent).hasSize(3);
+    vote(1, YES);
+    vote(2, YES);
+    assertThat(rig.answers).singleElement().isInstanceOf(Answer.Committed.class);
+  }
+
+  @Test
+  void aReplicaThatWasLeftBehindShowsTheWayToTheNewOnes() {
+    rig.ask(TRANSFER);
+    rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
+    rig.tell(new Shard.Relocated(new ShardMap.Owner(0, List.of(6, 7, 8), 1)));
+    rig.pass(10);
+    assertThat(rig.nodesSent(Shard.Probe.class)).endsWith(6, 7, 8);
+    rig.tell(new Shard.Leader(0, 6, 6));
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3, 6);
+  }
+
+  @Test
   void aSlowLeaderIsNotFlooded() {
     rig.ask(TRANSFER);
     vote(1, YES);

@@ -7,5 +7,8 @@
  * machine: {@code Voting} casts votes when {@code Locks} allow, {@code Decisions} ends attempts,
  * {@code Surveys} scans and counts, and {@code Forgetting} and {@code Aging} keep the table
  * bounded.
+ *
+ * <p>{@code Estate} says which slots the shard owns. {@code Splitting} hands some of them to a
+ * child, where {@code Inheriting} takes them, and {@code Moving} has the table change its nodes.
  */
 package dev.piecewise.store.participant;

@@ -3,13 +3,18 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,6 +85,33 @@ class SplitTest {
 
     assertThat(store.simulation.marked("gave up a copy")).isOne();
     assertThat(answered).isGreaterThan(850);
+  }
+
+  @Test
+  void aShardInDoubtFindsAFellowThatHasMovedByAskingWhereItWas() {
+    ShardMap founding = ShardMap.even(List.of(List.of(0), List.of(1)));
+    var simulation = new Simulation();
+    var inDoubt = new Participant(founding, 0, SETTINGS);
+    simulation.add(inDoubt, Shard.at(0, 0), Participant.INTERFACES);
+    simulation.add(new SteadyTable(Map.of()), Table.REPLICA.at(0, "0"), List.of(Table.REPLICA));
+    simulation.add(new Participant(founding, 1, SETTINGS), Shard.at(1, 1), Participant.INTERFACES);
+    simulation.add(new Participant(founding, 1, SETTINGS), Shard.at(2, 1), Participant.INTERFACES);
+    simulation.add(new SteadyTable(Map.of()), Table.REPLICA.at(2, "1"), List.of(Table.REPLICA));
+    simulation.add((_, _) -> {}, Shard.CLIENT.at(9), List.of(Shard.CLIENT));
+    Context outside = simulation.contextOf(Shard.CLIENT.at(9));
+    Part part = Part.of(new Op.Add(Bytes.of("b"), 1));
+    List<Integer> slots = List.of(part.slot(), MIDDLE);
+
+    outside.send(
+        Shard.at(0, 0),
+        new Shard.Prepare(new Attempt(0, 0, 0), new Age(0, 0), slots, part, Shard.CLIENT.at(9)));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(inDoubt.status().inDoubt()).isOne();
+
+    var moved = new ShardMap.Owner(1, List.of(2), 1);
+    outside.send(Resharding.at(1, 1), new Resharding.Chart(founding.with(moved)));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(inDoubt.status().undecided()).isZero();
   }
 
   /** Writes at a steady rate, and splits the shard meanwhile. Returns how many were committed. */

@@ -63,6 +63,13 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.new-map")
             .reachesMark(COMMITTED, "retried")
             .search(Search.exhaustive(TIGHT.timers(2).duplicates(1))),
+        Scene.small(Workload.straddler())
+            .retrying()
+            .splitting()
+            .resolving(1)
+            .refinement("refines.straddler")
+            .reachesMark(COMMITTED, "retried", "map is stale")
+            .search(Search.exhaustive(TIGHT.timers(1))),
         Scene.small(Workload.oneIncrement())
             .retrying()
             .refinement("refines.forgetting")

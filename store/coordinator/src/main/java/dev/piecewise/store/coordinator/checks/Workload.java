@@ -55,6 +55,12 @@ record Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
     return new Workload(1, false, List.of(List.of(run(new Op.Increment(B, 1)))));
   }
 
+  /** One key goes in a split and one stays, and the results show how often each was changed. */
+  static Workload straddler() {
+    return new Workload(
+        1, false, List.of(List.of(run(new Op.Increment(A, 1), new Op.Increment(B, 1)))));
+  }
+
   /** More at once than a gate lets in. Each result shows how many went before it. */
   static Workload threeIncrements() {
     return new Workload(3, false, List.of(Collections.nCopies(3, run(new Op.Increment(B, 1)))));

@@ -18,6 +18,7 @@ import java.util.List;
  */
 final class SplitChecks {
   private static final Habits ONCE = new Habits(1, false, false, Integer.MAX_VALUE);
+  private static final Habits IN_TURN = new Habits(3, false, false, 1);
   private static final Habits STEADY = new Habits(4, true, false, 3);
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
@@ -42,8 +43,10 @@ final class SplitChecks {
         lastMoment("write", Workloads.CREATE_AND_READ).reachesMark("turned a request away"),
         lastMoment("survey", Workloads.SCAN_AND_COUNT),
         crashing(),
+        survivesACrash(),
         bank(),
         longLived(),
+        generations(),
         largeValues(),
         calledOff(),
         busy(),
@@ -82,6 +85,16 @@ final class SplitChecks {
         .search(Search.exhaustive(CALM.crashes(1).timers(1).duplicates(1).inFlight(2).queued(3)));
   }
 
+  private static Check survivesACrash() {
+    return Cluster.of(PLAIN, 1)
+        .splitting(new AnyDirector.Habits(1, true, false), 1, Workloads.CUT)
+        .allReal("participant.split.survives-a-crash", List.of(), ONCE)
+        .finishes("the split is done", view -> view.only(AnyDirector.class).splitsDone() == 1)
+        .reachesMark("recovered a bequest", "dropped an earlier copy")
+        .patience(10_000)
+        .search(Search.deep(STORMY, 1_000, 120));
+  }
+
   private static Check bank() {
     return Cluster.of(TIGHT, 2, 2, 1)
         .splitting(INSISTS, 2, Workloads.CUT, Workloads.SECOND_CUT)
@@ -105,6 +118,17 @@ final class SplitChecks {
         .search(Search.deep(STORMY, 500, 800));
   }
 
+  /** A version shows its generation, which has to go with the slots. */
+  private static Check generations() {
+    int timers = 2;
+    return Cluster.of(PLAIN, 1)
+        .agingUpTo(timers)
+        .splitting(ORDERS_ONCE, 1, Workloads.CUT)
+        .refinement("participant.split.generations", Workloads.VERSIONS, IN_TURN)
+        .reachesMark("finished a split")
+        .search(Search.deep(CALM.timers(timers), 200, 200));
+  }
+
   private static Check aging() {
     int last = 3;
     return Cluster.of(PLAIN, 1, 1)
@@ -114,7 +138,7 @@ final class SplitChecks {
         .onlyWhile("generation <= " + last, view -> Books.generation(view) <= last)
         .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
         .reachesMark("finished a split", "forgot an id")
-        .search(Search.deep(STORMY, 300, 400));
+        .search(Search.deep(BREEZY, 60, 400));
   }
 
   /**

@@ -168,6 +168,8 @@ final class Workloads {
   static final List<Errand> CREATE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(UNSET, 1))), readVersion(UNSET));
 
+  static final List<Errand> VERSIONS = Collections.nCopies(12, readVersion(HERE));
+
   static final List<Errand> SCAN_AND_COUNT =
       List.of(new Errand.Scan(Cursors.of(HERE), 1), new Errand.Count(0));
 
