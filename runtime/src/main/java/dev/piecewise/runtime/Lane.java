@@ -27,6 +27,8 @@ final class Lane {
   private static final int TURN_ARRIVALS = 256;
   private static final int TURN_INPUTS = 8 * TURN_ARRIVALS;
 
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   final EventExecutor executor;
   final Pool pool;
 
@@ -145,6 +147,7 @@ final class Lane {
       handover.flush();
       outbox.flush();
       setAlarm();
+      markIfSlow("runtime: slow turns", startNanos);
       long restNanos = pace.restAfter(startNanos, arrivals);
       if (restNanos > 0 && arrivals < TURN_ARRIVALS && ready.isEmpty()) {
         var _ = executor.schedule(turn, restNanos, TimeUnit.NANOSECONDS);
@@ -163,7 +166,22 @@ final class Lane {
     if (!afterSync.isEmpty()) {
       List<Input> waiting = afterSync;
       afterSync = new ArrayList<>();
-      services.folder().sync(Storage.SHARED_LOG, () -> post(waiting, 0));
+      long startNanos = System.nanoTime();
+      services
+          .folder()
+          .sync(
+              Storage.SHARED_LOG,
+              () -> {
+                post(waiting, 0);
+                markIfSlow("runtime: slow syncs", startNanos);
+              });
+    }
+  }
+
+  private void markIfSlow(String mark, long startNanos) {
+    if (System.nanoTime() - startNanos >= SLOW_NANOS) {
+      services.health().mark(mark);
+      if (Boolean.getBoolean("slow")) System.err.println("SLOW " + System.currentTimeMillis() + " " + (System.nanoTime() - startNanos) / 1000000 + " " + mark.substring(14));
     }
   }
 
