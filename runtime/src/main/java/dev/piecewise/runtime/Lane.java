@@ -149,12 +149,15 @@ final class Lane {
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
       long restNanos = pace.restAfter(startNanos, arrivals);
-      if (restNanos > 0 && arrivals < TURN_ARRIVALS && ready.isEmpty()) {
-        var _ = executor.schedule(turn, restNanos, TimeUnit.NANOSECONDS);
+      boolean behind = arrivals >= TURN_ARRIVALS || !ready.isEmpty() || !arrived.isEmpty();
+      if (behind || restNanos > 0 || !inbox.isEmpty()) {
+        // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
+        // that they add, before it looks at its sockets again.
+        var _ = executor.schedule(turn, behind ? 0 : restNanos, TimeUnit.NANOSECONDS);
         return;
       }
       turnComing.set(false);
-      if (!ready.isEmpty() || !arrived.isEmpty() || !inbox.isEmpty()) {
+      if (!inbox.isEmpty()) {
         askForTurn();
       }
     } catch (RuntimeException | Error e) {
@@ -181,7 +184,6 @@ final class Lane {
   private void markIfSlow(String mark, long startNanos) {
     if (System.nanoTime() - startNanos >= SLOW_NANOS) {
       services.health().mark(mark);
-      if (Boolean.getBoolean("slow")) System.err.println("SLOW " + System.currentTimeMillis() + " " + (System.nanoTime() - startNanos) / 1000000 + " " + mark.substring(14));
     }
   }
 

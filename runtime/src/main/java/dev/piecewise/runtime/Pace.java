@@ -5,7 +5,7 @@ package dev.piecewise.runtime;
  * that went cold, so a busy lane takes fewer and fuller turns. A quiet one never waits.
  */
 final class Pace {
-  private static final long LONGEST_NANOS = Long.getLong("pace", 1_000_000);
+  private static final long LONGEST_NANOS = 1_000_000;
   private static final long QUIET_PER_SECOND = 8_000;
   private static final long BUSY_PER_SECOND = 32_000;
   private static final long WINDOW_NANOS = 50_000_000;

@@ -54,7 +54,7 @@ public record Traffic(
 
   /** Goes on until it is stopped. */
   public static Traffic endless(int transfersPerSecond, Duration warmUp) {
-    int lanes = Math.ceilDiv(transfersPerSecond, 20_000);
+    int lanes = Math.ceilDiv(transfersPerSecond, 8_000);
     return new Traffic(transfersPerSecond, warmUp, Duration.ofDays(365), lanes, 8);
   }
 

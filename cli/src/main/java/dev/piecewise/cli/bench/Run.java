@@ -26,7 +26,7 @@ record Run(
     Set<Sideline> sidelines,
     BenchReport.Setting setting,
     Consumer<String> progress) {
-  private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 25_000;
+  private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 10_000;
 
   /** How long a node may take to report its costs. */
   private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);

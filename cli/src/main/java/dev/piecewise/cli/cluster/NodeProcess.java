@@ -85,13 +85,19 @@ record NodeProcess(ClusterFolder folder, int id) {
                 "-Xmx2g",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+UseCompactObjectHeaders",
-                // The compiler must not bet that a branch is never taken. It would lose at the first
+                // The compiler must not bet that a branch is never taken. It would lose at the
+                // first
                 // fault, and recompile for seconds just when the node has a backlog.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1200",
                 "-XX:FreqInlineSize=150",
                 "-XX:+UseG1GC",
+                // What outlives one collection here lives for many seconds: copy it once, in short
+                // pauses.
+                "-XX:MaxTenuringThreshold=1",
+                "-XX:MaxNewSize=128m",
+                "-XX:GCTimeRatio=4",
                 "-XX:MaxGCPauseMillis=10"));
     String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
     if (!extra.isEmpty()) {
