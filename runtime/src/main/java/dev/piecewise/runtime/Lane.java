@@ -162,6 +162,8 @@ final class Lane {
       }
     } catch (RuntimeException | Error e) {
       services.health().fail(e);
+    } finally {
+      outbox.discard();
     }
   }
 

@@ -164,6 +164,7 @@ public final class Network implements AutoCloseable {
   @Override
   public void close() {
     loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    peers.values().forEach(Peer::dropWaiting);
   }
 
   Crowd crowd() {

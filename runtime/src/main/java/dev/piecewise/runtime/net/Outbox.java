@@ -63,9 +63,21 @@ public final class Outbox {
     for (Parcel parcel : parcels) {
       Frames.sealMessages(parcel.frame(), network.clock());
     }
-    network.dispatch(parcels);
+    network.dispatch(take());
+  }
+
+  /** Frees what was not flushed. A node that stops in mid-turn may start again in this process. */
+  public void discard() {
+    if (!parcels.isEmpty()) {
+      take().forEach(parcel -> parcel.frame().release());
+    }
+  }
+
+  private List<Parcel> take() {
+    List<Parcel> taken = parcels;
     parcels = new ArrayList<>();
     open.clear();
     gatheredBytes = 0;
+    return taken;
   }
 }

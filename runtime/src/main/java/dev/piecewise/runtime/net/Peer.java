@@ -211,12 +211,16 @@ final class Peer {
     }
   }
 
-  private void giveUp() {
+  void dropWaiting() {
     for (ByteBuf frame : waiting) {
       unsentBytes.addAndGet(-frame.readableBytes());
       frame.release();
     }
     waiting.clear();
+  }
+
+  private void giveUp() {
+    dropWaiting();
     sentSinceHeard = false;
     if (!suspected) {
       suspected = true;
