@@ -64,3 +64,39 @@ found 26 of 31 unaided**, and that is the fairer guide to how it does on bugs th
 
 Storms hide bugs. With timers and mishaps unlimited, most attempts are refused before they meet: ignoring pending debits took
 1,082 runs to find. With one replica a shard, six timers, two mishaps and a driver that does not keep resending, it took 3.
+
+## Planted in splits and moves
+
+No check has failed on the real [hand-over](hand-over.md) either; the one failure was the model's, which sent to a sibling as if over a local
+link. That proved little at first. Of the first four bugs in `bugs/resharding`, **the checks that should have found them found none**, not even "the last parcel
+leaves out all uncommitted writes". A split takes a hundred steps, so the workload was over before the slots changed hands, and the
+tight limits of the deep check allowed a hand-over only when nothing was uncommitted. The checks `last-write`, `last-survey` and `busy`
+came of that, and the deep search was improved at the same time.
+
+Then each of the 20 got 30 s of all the split checks, with one seed and 4 threads on a busy machine. They found 17. The three marked † got
+a check of their own. I chose the bugs myself.
+
+| Bug | Found by `participant.split.` | Seconds |
+|---|---|---|
+| A write lands after the last parcel (MongoDB 26885) | `last-write` | 6.7 |
+| The old owner still reads (TiKV 8034) | `progress` | 10.2 |
+| A late first parcel resets the child (nearest to CockroachDB 16749) | `progress` | 12.1 |
+| Uncommitted writes stay behind | `progress` | 12.3 |
+| Undecided attempts stay behind | `progress` | 10.5 |
+| Refusals stay behind | `bank` | 19.2 |
+| Ids stay behind | `progress` | 19.6 |
+| Both sides commit the whole part | `bank` | 5.1 |
+| The parent settles for its child | `surveys` | 30.9 |
+| The former owner refuses | `large-values` | 9.1 |
+| The last parcel leaves before it is logged | `called-off` | 5.5 |
+| Copies share a name | `progress` | 9.5 |
+| An earlier copy is kept | `large-values` | 11.8 |
+| A split is called off too late | `orders` | 12.7 |
+| A late move is obeyed | `called-off` | 5.2 |
+| New keys are not counted | `last-write` | 5.8 |
+| A scan runs past the split | `last-survey` | 12.4 |
+| The bequest dies with its leader † | `survives-a-crash` | 5.8, alone |
+| A rerouted attempt starts afresh † | `coordinator.refines.straddler` | 4.1, alone |
+| The generation stays behind † | `generations` | under 150, alone, with its diagnosis |
+
+The coordinator's exhaustive check of a new map had only ever used a key that did not move.

@@ -64,9 +64,11 @@ final class Copy {
     return backlogBytes > limits.backlogBytes() || chases > limits.chases();
   }
 
-  /** Whether the rest would fit one parcel, along with so many bytes of uncommitted writes. */
-  boolean isNearlyDone(long uncommittedBytes) {
-    return isRead() && backlogBytes + uncommittedBytes <= limits.parcelBytes();
+  /** Whether the changes would fit one parcel, with those that are yet to be committed. */
+  boolean isNearlyDone(List<Disk.Change> uncommitted) {
+    long coming =
+        uncommitted.stream().filter(it -> covers(RowKeys.of(it))).mapToLong(Sizes::of).sum();
+    return backlogBytes + coming <= limits.parcelBytes();
   }
 
   Table.Scan nextPage(long reign) {

@@ -149,7 +149,7 @@ final class Splitting {
     if (copy == null || reading != null || !courier.isIdle()) {
       return;
     }
-    if (copy.isNearlyDone(desk.outbox.heldBytes())) {
+    if (copy.isRead() && copy.isNearlyDone(desk.outbox.uncommitted())) {
       bequeath(context);
     } else if (!copy.isRead()) {
       reading = copy;

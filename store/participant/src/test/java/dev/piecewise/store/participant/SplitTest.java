@@ -77,6 +77,19 @@ class SplitTest {
   }
 
   @Test
+  void largeAnswersThatAreAlwaysOnTheirWayDoNotPutTheHandOverOff() {
+    var store = new SimulatedStore(1, Map.of(), SETTINGS);
+    store.run(new Op.Set(key(0), MEBIBYTE));
+    for (long micros = 0; micros < 1_000_000; micros += 250) {
+      store.simulation.after(micros, () -> store.read(Part.of(new Op.Get(key(0))), _ -> {}));
+    }
+    store.simulation.after(100_000, () -> store.split(MIDDLE));
+    store.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(store.splitMicros).isBetween(1L, 200_000L);
+  }
+
+  @Test
   void aChildThatFallsSilentHoldsItsParentUpOnlyBriefly() {
     var store = new SimulatedStore(1, Map.of(), SETTINGS);
     IntStream.range(0, 200).forEach(it -> store.run(new Op.Set(key(it), MEBIBYTE)));

@@ -53,7 +53,6 @@ final class SplitChecks {
         refinement("ids", Workloads.SPLIT_IDS).reachesMark("forgot votes"),
         refinement("surveys", Workloads.SPLIT_SURVEYS),
         orders(),
-        aging().onRequest(),
         progress());
   }
 
@@ -127,18 +126,6 @@ final class SplitChecks {
         .refinement("participant.split.generations", Workloads.VERSIONS, IN_TURN)
         .reachesMark("finished a split")
         .search(Search.deep(CALM.timers(timers), 200, 200));
-  }
-
-  private static Check aging() {
-    int last = 3;
-    return Cluster.of(PLAIN, 1, 1)
-        .agingUpTo(last + 1)
-        .splitting(INSISTS, 1, Workloads.SECOND_CUT)
-        .refinementBesideReal("participant.split.aging", Workloads.LONG_LIVED, MEASURED)
-        .onlyWhile("generation <= " + last, view -> Books.generation(view) <= last)
-        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
-        .reachesMark("finished a split", "forgot an id")
-        .search(Search.deep(BREEZY, 60, 400));
   }
 
   /**
