@@ -1,0 +1,53 @@
+package dev.piecewise.runtime.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PackedChangesTest {
+  record Batch(List<Disk.Change> changes, int after) {}
+
+  record Anything(Object value) {}
+
+  private static final Codec CODEC = Codec.of(List.of(), List.of(Batch.class, Anything.class));
+  private static final List<Disk.Change> CHANGES =
+      List.of(
+          new Disk.Put(Bytes.of("small"), 7L),
+          new Disk.Delete(Bytes.EMPTY),
+          new Disk.DeleteRange(Bytes.of("a"), Bytes.EMPTY),
+          new Disk.Put(Bytes.of("large"), Bytes.wrap(new byte[100_000])),
+          new Disk.DeleteRange(Bytes.EMPTY, Bytes.of("z")));
+
+  private final PackedChanges packed = PackedChanges.of(CHANGES, CODEC.newEncoder());
+
+  @Test
+  void aPackedListEqualsThePlainOne() {
+    assertThat(packed).isEqualTo(CHANGES).hasSameHashCodeAs(CHANGES);
+    assertThat(CHANGES).isEqualTo(packed);
+  }
+
+  @Test
+  void itStaysPackedOnItsWayThroughTheCodec() {
+    var batch = (Batch) CODEC.decode(CODEC.encode(new Batch(packed, 5)));
+    assertThat(batch.changes()).isInstanceOf(PackedChanges.class);
+    assertThat(batch).isEqualTo(new Batch(CHANGES, 5));
+  }
+
+  @Test
+  void whereNoChangesAreDeclaredItIsAnOrdinaryList() {
+    assertThat(CODEC.decode(CODEC.encode(new Anything(packed)))).isEqualTo(new Anything(CHANGES));
+  }
+
+  @Test
+  void lengthsThatDoNotAddUpAreRefused() {
+    for (int[] lengths : new int[][] {{-1, 2}, {2, 0}, {0, ~2}, {1, Integer.MAX_VALUE}, {0, 0}}) {
+      byte[] bytes = ByteBuffer.allocate(9).putInt(lengths[0]).putInt(lengths[1]).array();
+      assertThatThrownBy(() -> PackedChanges.read(null, bytes)).isInstanceOf(MalformedValue.class);
+    }
+  }
+}
