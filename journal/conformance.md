@@ -1,0 +1,80 @@
+# Checking a live cluster against its models
+
+The models were written for checks of three keys. They now have to follow a cluster with millions, at the rate at which it works,
+through `kill -9`, and stay the one definition that the plan uses. [docs/conform.md](../docs/conform.md) says what came of it.
+
+## Following: a guide, not a search
+
+Refinement keeps every model state that explains a run. We built the same for recordings (`Searching`), and ran both on one shard's
+share of a real recording, on a busy machine:
+
+| Messages a second, one thread | Every state | One state and a guide |
+|---|---|---|
+| Log model | 330 | |
+| Shard model | 18 (276 messages in 15 s) | about 50,000, for both models together |
+
+No constant factor closes that. Any unanswered prepare may have its vote, so the states double with each, and a busy shard has
+hundreds. But the real shard wrote down what it chose: its log has the votes, in order. So a **guide** reads the hidden messages and
+names the model's next step. The guide is not trusted. The step has to be on offer, and the model works out the vote from its own
+keys. `Searching` stays for small models, whose authors should not have to write a guide.
+
+Not built: persistent collections with a set of states (the doubling remains); an undo log (every model would need one); a second,
+fast model (which is what drifts). For placement we expected the search to do, but each abandoned request leaves five or six
+outcomes open for ever, so it has a guide too.
+
+The price is that a guide knows its model's step names, and a stale guide looks like a violation. Three things needed thought:
+
+- **A vote is cast in the model when it commits**, not when it is told: a part with one shard can commit, be read, and never be told.
+- **An abort can overtake a vote** that is cast and not yet committed. The moment of casting shows in no message. Rather than loosen
+  the model, the guide delivers the abort again, as the network might have.
+- **Whether a reign is real** is settled by looking ahead to its first confirmation, not by keeping both possibilities.
+
+**Our wrong guess.** The model watches an unanswered read's keys for ever, so the guide has to drop the reads that the shard dropped.
+It took "the replica's next message is a hint" for proof of that. The first long run gave four false alarms in 15 million messages:
+a leader's hint can be about something else. The rule is narrower now, and a wrong guess is reported as inconclusive.
+
+## What changed in the models
+
+Nothing that they allow, apart from a start in mid-life (`Past`, and a log's starting length).
+
+- Whether votes commute was 2^n copies of the whole shard. It is now asked key by key, and for adds only at the lowest and highest
+  sum. `CommutingTest` holds that to the old definition on 120,000 random cases.
+- Scans kept a copy of every key, and now keep those that came or went.
+- What grows for ever is on a `Shelf`: a `TreeMap` in a search, RocksDB here. Forgetting in the model was the other way, but the
+  model may repeat any vote for ever, so that would have been a stricter model. 8 million messages were checked with a 512 MiB heap.
+- Listing every step at every message was the other cost that grew. `Actions.among` lets the guide ask about one attempt.
+- We first scanned the undecided votes and open reads, expecting a few dozen. During outages there are thousands, and that was
+  over a third of the time. They are indexed by key now.
+
+## Recording: nothing lost to a kill
+
+A queue with a writing thread loses its tail at every kill, and then no run with kills could pass. A write for each step would put the
+disk in the handler. So each node copies records into a ring that is a mapped file, which the operating system keeps when the process
+dies, and a thread drains it. An input is recorded *before* its handler runs: the handler's disk write can outlive a kill that comes
+before its end. A full ring ends the recording. These were argued, not built and compared.
+
+One ring and one lock for each node, not for each thread: a record can be 16 MiB, and the lock is also what makes the node's clock.
+
+**Order.** A logical clock rides on every frame, 16 bytes, because Raft's hidden messages are what orders a confirmation before the
+next election. The clock is a word of the mapped file, since a node's disk carries causes from one life to the next. The same stamps
+find gaps: if a peer heard a stamp above a node's last record, or met a life that is not there, something is missing.
+
+**The start.** Replicas' tables are at different positions, and their logs have tails that may yet commit. So the start is not the
+copy itself, but the copy plus what is applied up to the first confirmed reign.
+
+**Excerpts** come from a second pass, which pickles the model 200 entries before the violation with just the shelved values that
+those touch. Cutting entries out of the recording instead could have made a violation of its own.
+
+## What it has shown
+
+| Run | Result |
+|---|---|
+| 20 splits and moves of the hottest shard under `audit`, 10 with a kill | Passes: 28 models, 18.4 million messages |
+| 17 kills, pauses, and erased, older, torn and flipped disks | Passes: 5.5 million messages |
+| Scans, watches, large values and ids kept for 4 s, from a cluster with data, through splits, a drain and a join | Passes |
+| `read-passes-a-prepared-write` | Fails at a shard. The ledger's audit passes |
+| `split-misses-the-middle` | Fails at placement |
+| `shard-model-without-escrow`, `log-model-without-coalescing` | Fail on recordings of the clean code |
+
+It found no bug in the store. A test found one in itself: the placement desk's main interface was changed, nothing was recorded for
+it, and its model passed with 0 messages. The test demands some of every model.
