@@ -57,3 +57,5 @@ and the two with it did not. But the remote-message benchmark was no faster with
 
 **Not shown.** 40,000 transfers/s on 32 cores allows under 800 µs a commit, and the best seen was 1,190. With 12 to 15 cores to itself, the 12-node cluster held 4,000/s and fell behind for good at
 8,000/s: once waits pass the resend timeouts, resends and refusals make more work than the requests did.
+
+**Since then** tables have moved to the event loops, huge pages are on, and busy lanes are paced after all: see [one-core.md](one-core.md).
