@@ -83,7 +83,7 @@ public final class NodeSettings {
     return this;
   }
 
-  /** RocksDB takes this much native memory, and up to 192 MiB more for its memtables. */
+  /** RocksDB takes this much native memory, up to 192 MiB for memtables, and ten bits a row. */
   public NodeSettings tableCacheBytes(long bytes) {
     tableCacheBytes = bytes;
     return this;
