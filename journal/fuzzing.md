@@ -32,6 +32,6 @@ Only the segment could have harmed a cluster. The parsers of the wire held from 
 
 **A wrong fix.** I took the address's null pointer to be in its `parse`, and guarded that. The kept input failed again at once: given an object, Jackson goes round `parse` to the constructor.
 
-**What it does not reach.** Most targets had all their edges within 12 s (`commands` went on from 461 to 540), so longer runs will find little without larger inputs. The limits at 1 MiB and
+**What it does not reach.** Most targets had nearly all their edges within 20 s (`commands` went on from 461 to 540), so longer runs will find little without larger inputs. The limits at 1 MiB and
 beyond are left to ordinary tests. RocksDB's own parsing is native and not instrumented: it gets flipped bits from `FlippedBytesTest`. Rows are decoded, but not then handed to the machines.
 The checker's remembered verdicts, the catalogue's patches and the audit's `run.json` have no target.
