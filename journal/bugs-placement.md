@@ -4,7 +4,7 @@
 
 | What | By | |
 |---|---|---|
-| A split was ordered as soon as the child gave its weight | `placement.progress`, in 39 steps | A real child has no leader until all its founders run, but no contract said so, and the shard model does not. The directory now waits for each founder's host. The trace is in `store/placement/traces` |
+| A split was ordered as soon as the child gave its weight | `placement.progress` | A real child has no leader until all its founders run, but no contract said so, and the shard model does not. The directory now waits for each founder's host. The trace is in `store/placement/traces` |
 | A host that missed a new leader's one announcement could not find it | `placement.progress`, as inconclusive | The table's model lets any node lead. In a cluster this needs a node that has outlived every address it knows. The leader now hails silent nodes at each tick |
 | A drained node's folder grew | A drain under load | See [placement.md](placement.md) |
 

@@ -50,6 +50,7 @@ There is no "retiring" state on disk: after a crash, a half-erased replica is ju
 
 RocksDB gives space back only when writes drive compactions, and a drained node gets none. `Reclaimer` compacts once half of the files are
 dead. Its first version counted only rows in files. On a real drain the rows were still in memory, and the folder *grew* from 5 to 39 MiB.
+Now a drain takes a table from 53 to 5 MiB. The shared log of an idle node does not shrink: it stayed at 128 MiB.
 
 ## Rolling back
 
