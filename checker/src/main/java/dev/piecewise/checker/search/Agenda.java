@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 public final class Agenda {
   /** A state costs an exhaustive search less than a step costs a deep one, but tells less. */
-  private static final double EXHAUSTIVE_WEIGHT = 0.4;
+  private static final double EXHAUSTIVE_WEIGHT = 0.3;
 
   /** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;

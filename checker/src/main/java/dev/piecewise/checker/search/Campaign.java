@@ -82,7 +82,7 @@ final class Campaign {
   private void begin(long run) {
     long thrift = hurried ? THRIFT_WHEN_TIMED : 1;
     boolean audited = run % (AUDIT_ONE_IN * thrift) == 0;
-    boolean witnessed = run % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
+    boolean witnessed = (hurried ? run + 1 : run) % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
     History start = owner.starts.get(random.nextInt(owner.starts.size()));
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
     if (strategies.contains(Strategy.SWARM) && random.nextBoolean()) {
@@ -90,7 +90,7 @@ final class Campaign {
     }
     var way = new Way(start, start.length(), Spell.NO_NODE);
     // A slow check would otherwise spend its first seconds on one run.
-    int steps = !witnessed && hurried ? Math.min(stepsEach, 100) : lengthOfRun();
+    int steps = hurried && (audited || !witnessed) ? Math.min(stepsEach, 100) : lengthOfRun();
     freshSteps +=
         attempt(
             () -> session.resume(start, start.length(), audited, witnessed), way, strategy, steps);

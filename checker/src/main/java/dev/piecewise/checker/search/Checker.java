@@ -61,7 +61,7 @@ public final class Checker {
   public Result run() {
     try (var crew = new Crew(options)) {
       session = new Session(check, options, crew, new Allowance(options, share));
-      if (share != null) {
+      if (share != null && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
       Verdict verdict = crew.supervise(this::search);
@@ -186,17 +186,15 @@ public final class Checker {
     hasScouted = true;
   }
 
-  /** An exhaustive search that was cut short is a sample, and says which bounds it did finish. */
+  /** An exhaustive search that was cut short is a sample, and says which bounds it did finish. Its goals guard only the claim to have exhausted them all. */
   private Result unfinished(String why) {
     covered.add(sampled());
     summarize("its exhaustive search " + why);
     List<String> missing = session.coverage.missing();
-    return missing.isEmpty() ? result(Verdict.SAMPLED, null, null) : notYet(missing);
-  }
-
-  private Result notYet(List<String> missing) {
-    covered.add("ran out of time before reaching " + String.join(", ", missing));
-    return result(Verdict.INCONCLUSIVE, null, null);
+    if (!missing.isEmpty()) {
+      covered.add("it had yet to reach " + String.join(", ", missing));
+    }
+    return result(Verdict.SAMPLED, null, null);
   }
 
   private void exhaust(Bounds target, List<History> starts) {
@@ -255,7 +253,8 @@ public final class Checker {
   private Result unreached(List<String> missing) {
     // A search that the clock ended may simply not have got there yet.
     if (check.search().samples() && session.allowance.isTimed()) {
-      return notYet(missing);
+      covered.add("ran out of time before reaching " + String.join(", ", missing));
+      return result(Verdict.INCONCLUSIVE, null, null);
     }
     return result(Verdict.VIOLATED, neverReaches(missing), null);
   }

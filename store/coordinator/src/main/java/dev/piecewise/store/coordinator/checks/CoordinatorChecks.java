@@ -114,6 +114,10 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.conditions")
             .reachesMark(COMMITTED, DECLINED, "map is stale")
             .search(Search.deep(LOOSE, 2000, 300)),
+        Scene.large(Workload.anything())
+            .refinement("refines.anything")
+            .reachesMark(COMMITTED, DECLINED, "answered IdReused")
+            .search(Search.deep(LOOSE, 500, 400)),
         Scene.large(Workload.sweeps())
             .refinement("refines.sweeps")
             .reachesMark("answered Keys", "answered Size")

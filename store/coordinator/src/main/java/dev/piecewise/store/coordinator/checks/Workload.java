@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator.checks;
 
+import dev.piecewise.store.contracts.store.model.Improviser;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -19,7 +20,7 @@ import java.util.Map;
  *     grow exponentially with it, so refinement checks keep it small
  * @param keepsMoney whether the only writes are transfers
  */
-record Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
+record Workload(int window, boolean keepsMoney, List<List<Command>> commands, Improviser improviser) {
   static final Bytes A = Bytes.of("a");
   static final Bytes B = Bytes.of("b");
   static final Bytes C = Bytes.of("c");
@@ -30,6 +31,16 @@ record Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
   static final long DEADLINE_MILLIS = 1500;
 
   private static final Command AUDIT = run(new Op.Get(A), new Op.Get(B), new Op.Get(C));
+
+  Workload(int window, boolean keepsMoney, List<List<Command>> commands) {
+    this(window, keepsMoney, commands, Improviser.NONE);
+  }
+
+  /** Commands of every kind, made up anew in each run. */
+  static Workload anything() {
+    return new Workload(
+        1, false, List.of(List.of(AUDIT), List.of(AUDIT)), new Improviser(5, List.of(A, B, C)));
+  }
 
   /** Two transactions that take the same two shards in opposite orders. Only one can pay. */
   static Workload conflict() {

@@ -15,6 +15,7 @@ import java.util.List;
 final class DeepChecks {
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Habits PATIENT = new Habits(2, false, false, Integer.MAX_VALUE);
+  private static final Habits HASTY = new Habits(2, true, false, 4);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
 
   /**
@@ -58,7 +59,9 @@ final class DeepChecks {
         refinement("surveys-at-length", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 1_000)
             .reaches("everything is answered", DeepChecks::isAnswered)
             .onRequest(),
-        agingRefinement().onRequest(),
+        agingRefinement(),
+        anything(),
+        anythingIsServed(),
         coordinatorsDie(),
         coordinatorsPersist());
   }
@@ -127,6 +130,25 @@ final class DeepChecks {
         .refinement("participant.refines-shard." + name, errands, MEASURED)
         .reaches("three crashes", view -> view.crashes() == 3)
         .search(Search.deep(STORMY, runs, 400));
+  }
+
+  /** Few timers and mishaps again, so that attempts meet. */
+  private static Check anything() {
+    return Cluster.of(TIGHT, 2, 1)
+        .refinementBesideReal("participant.refines-shard.anything", Workloads.ANYTHING, HASTY)
+        .invariant("bodies match outlines", Books::bodiesMatchOutlines)
+        .reachesMark("waited for keys", "wounded a younger holder", "fetched a large value")
+        .search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
+  }
+
+  private static Check anythingIsServed() {
+    return Cluster.of(TIGHT, 2, 1)
+        .allReal("participant.progress.anything", Workloads.ANYTHING, THOROUGH)
+        .patience(10_000)
+        .finishes("every request is answered", DeepChecks::isAnswered)
+        .finishes("no key stays locked", Books::noKeyIsLocked)
+        .reachesMark("waited for keys")
+        .search(Search.deep(STORMY, 300, 300));
   }
 
   private static Check declined() {

@@ -53,6 +53,7 @@ final class SplitChecks {
         refinement("ids", Workloads.SPLIT_IDS).reachesMark("forgot votes"),
         refinement("surveys", Workloads.SPLIT_SURVEYS),
         orders(),
+        refinement("anything", Workloads.ANYTHING),
         progress());
   }
 

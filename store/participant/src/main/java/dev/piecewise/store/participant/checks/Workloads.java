@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.shard.model.Repertoire;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -218,6 +219,13 @@ final class Workloads {
           new Errand.Count(0),
           new Errand.Count(SECOND_CUT),
           readVersion(HERE));
+
+  /** Two shards, and errands of every kind that are made up anew in each run. */
+  static final List<Errand> ANYTHING =
+      Collections.nCopies(
+          12,
+          new Repertoire(
+              List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)), ID, DEADLINE_MILLIS));
 
   private Workloads() {}
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.shard.model;
 
+import java.util.TreeMap;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
@@ -30,31 +31,56 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   private final Habits habits;
   private final List<Call> calls = new ArrayList<>();
+  private final Ref<Shard.Reply> self;
+
+  /** The errands that are yet to be made up, by number. */
+  private final TreeMap<Integer, Repertoire> undrawn = new TreeMap<>();
+
   private ShardMap map;
 
   /** What it has sent to one shard about one attempt, and what it has heard. */
   private static final class Call {
     final Attempt attempt;
     final Errand.Routed routed;
+
+    /** All the calls of its attempt. */
+    final List<Call> parts;
+
     int requests;
     int decisions;
     boolean withdrawn;
     boolean answered;
     Stance stance;
 
-    Call(Attempt attempt, Errand.Routed routed) {
+    Call(Attempt attempt, Errand.Routed routed, List<Call> parts) {
+      this.parts = parts;
       this.attempt = attempt;
       this.routed = routed;
+    }
+
+    String name() {
+      return attempt + " at slot " + routed.slot();
     }
   }
 
   public AnyCoordinator(Ref<Shard.Reply> self, ShardMap map, List<Errand> errands, Habits habits) {
     this.map = map;
     this.habits = habits;
+    this.self = self;
     for (int number = 0; number < errands.size(); number++) {
-      var attempt = new Attempt(errands.get(number).stamp(), self.node(), number);
-      errands.get(number).requests(attempt, self).forEach(it -> calls.add(new Call(attempt, it)));
+      if (errands.get(number) instanceof Repertoire repertoire) {
+        undrawn.put(number, repertoire);
+      } else {
+        takeOn(errands.get(number), number);
+      }
     }
+  }
+
+  private void takeOn(Errand errand, int number) {
+    var attempt = new Attempt(errand.stamp(), self.node(), number);
+    var parts = new ArrayList<Call>();
+    errand.requests(attempt, self).forEach(it -> parts.add(new Call(attempt, it, parts)));
+    calls.addAll(parts);
   }
 
   public boolean hasBegun() {
@@ -68,7 +94,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   /** How many attempts across shards it knows to have committed. */
   public long commits() {
     return calls.stream()
-        .filter(call -> partsOf(call).size() > 1 && allSay(partsOf(call), Stance.YES))
+        .filter(call -> call.parts.size() > 1 && allSay(call.parts, Stance.YES))
         .map(call -> call.attempt)
         .distinct()
         .count();
@@ -88,22 +114,25 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   @Override
   public void offer(Actions actions) {
+    if (!undrawn.isEmpty()) {
+      int number = undrawn.firstKey();
+      actions.may("think of an errand", it -> takeOn(undrawn.remove(number).draw(number, it), number));
+    }
     for (Call call : calls) {
-      String name = call.attempt + " at slot " + call.routed.slot();
-      if (call.requests == 0 && (unansweredBeside(call) >= habits.window() || isEarly(call))) {
+      if (call.requests == 0 && (isWindowFull(call) || isEarly(call))) {
         continue;
       }
       if (habits.persists() && !call.answered) {
-        actions.will("ask for " + name, context -> ask(call, context));
+        actions.will("ask for " + call.name(), context -> ask(call, context));
       } else if (call.requests < habits.copies()) {
-        actions.may("ask for " + name, context -> ask(call, context));
+        actions.may("ask for " + call.name(), context -> ask(call, context));
       }
       if (call.routed.request() instanceof Shard.Prepare prepare) {
         if (habits.withdraws() && !call.withdrawn && call.requests > 0 && !call.answered) {
-          actions.may("withdraw " + name, context -> withdraw(call, prepare, context));
+          actions.may("withdraw " + call.name(), context -> withdraw(call, prepare, context));
         }
         if (prepare.slots().size() > 1 && call.decisions < habits.copies() && isDecided(call)) {
-          actions.may("decide " + name, context -> decide(call, context));
+          actions.may("decide " + call.name(), context -> decide(call, context));
         }
       }
     }
@@ -121,7 +150,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   private void decide(Call call, Context context) {
     call.decisions++;
-    send(call, new Shard.Decide(call.attempt, allSay(partsOf(call), Stance.YES)), context);
+    send(call, new Shard.Decide(call.attempt, allSay(call.parts, Stance.YES)), context);
   }
 
   private void send(Call call, Shard.Request request, Context context) {
@@ -140,9 +169,13 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   /** An attempt that is cut along a split has to wait for the news of that split. */
   private boolean isEarly(Call call) {
-    List<Call> parts = partsOf(call);
-    return parts.stream().map(it -> map.ownerOf(it.routed.slot())).distinct().count()
+    List<Call> parts = call.parts;
+    return parts.size() > 1 && parts.stream().map(it -> map.ownerOf(it.routed.slot())).distinct().count()
         < parts.size();
+  }
+
+  private boolean isWindowFull(Call call) {
+    return habits.window() < calls.size() && unansweredBeside(call) >= habits.window();
   }
 
   private long unansweredBeside(Call call) {
@@ -154,12 +187,8 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   }
 
   private boolean isDecided(Call call) {
-    return partsOf(call).stream().anyMatch(part -> part.stance == Stance.NO)
-        || partsOf(call).stream().allMatch(part -> part.stance != null);
-  }
-
-  private List<Call> partsOf(Call call) {
-    return calls.stream().filter(other -> other.attempt.equals(call.attempt)).toList();
+    return call.parts.stream().anyMatch(part -> part.stance == Stance.NO)
+        || call.parts.stream().allMatch(part -> part.stance != null);
   }
 
   private static boolean allSay(List<Call> parts, Stance stance) {

@@ -26,6 +26,8 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
   private final int window;
   private final boolean insists;
   private final List<Stage> stages;
+  private Improviser improviser = Improviser.NONE;
+  private int improvised;
 
   /**
    * @param window how many commands may be unanswered at once
@@ -33,10 +35,16 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
    *     InDoubt}
    */
   public AnyClient(List<Command> commands, int window, boolean insists) {
-    this.commands = List.copyOf(commands);
+    this.commands = new ArrayList<>(commands);
     this.window = window;
     this.insists = insists;
     this.stages = new ArrayList<>(Collections.nCopies(commands.size(), Stage.UNSENT));
+  }
+
+  /** The same client, which also makes up commands as it goes. */
+  AnyClient improvising(Improviser how) {
+    improviser = how;
+    return this;
   }
 
   public int unanswered() {
@@ -50,6 +58,9 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
 
   @Override
   public void offer(Actions actions) {
+    if (improvised < improviser.commands() && unanswered() < window) {
+      actions.may("improvise", this::improvise);
+    }
     for (int index = 0; index < commands.size(); index++) {
       int tag = index;
       if (stages.get(tag) == Stage.UNSENT && unanswered() < window) {
@@ -61,6 +72,13 @@ public final class AnyClient implements Machine<Store.Reply>, Spontaneous {
   @Override
   public void remind(Object tag, Context context) {
     send((Integer) tag, context);
+  }
+
+  private void improvise(Context context) {
+    improvised++;
+    commands.add(improviser.draw(commands, context));
+    stages.add(Stage.UNSENT);
+    send(commands.size() - 1, context);
   }
 
   private void send(int tag, Context context) {

@@ -25,11 +25,21 @@ public final class StorePieces {
       List<List<Command>> commands,
       int window,
       boolean insist) {
+    return anyClients(coordinators, commands, Improviser.NONE, window, insist);
+  }
+
+  /** The same, and each also makes up commands. */
+  public static Piece anyClients(
+      List<Ref<Store.Request>> coordinators,
+      List<List<Command>> commands,
+      Improviser improviser,
+      int window,
+      boolean insist) {
     return Piece.model("any store client")
         .bind(
             self -> {
               int index = coordinators.indexOf(self.as(Store.COORDINATOR));
-              return new AnyClient(commands.get(index), window, insist);
+              return new AnyClient(commands.get(index), window, insist).improvising(improviser);
             },
             Store.CLIENT)
         .start(

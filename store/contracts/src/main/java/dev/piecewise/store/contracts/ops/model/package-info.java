@@ -1,0 +1,2 @@
+/** What the drivers of checks share about operations. */
+package dev.piecewise.store.contracts.ops.model;
