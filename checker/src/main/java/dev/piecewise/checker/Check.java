@@ -44,6 +44,7 @@ public final class Check implements Cloneable {
   private List<Condition> damageGuards = List.of();
   private List<Long> clockReadings = List.of(0L);
   private OptionalInt patience = OptionalInt.empty();
+  private boolean lengthy;
   private Occasion occasion = Occasion.ALWAYS;
   private Onlooker onlooker = Onlooker.NOBODY;
 
@@ -131,6 +132,11 @@ public final class Check implements Cloneable {
   /** Runs only when it is asked for by name: it is long, or fails on purpose. */
   public Check onRequest() {
     return change(check -> check.occasion = Occasion.ON_REQUEST);
+  }
+
+  /** The same, but it is expected to pass, so it also joins a plan that is given a long time. */
+  public Check lengthy() {
+    return onRequest().change(check -> check.lengthy = true);
   }
 
   /** Runs under {@code --whole}: real pieces together, without models. */
@@ -239,6 +245,10 @@ public final class Check implements Cloneable {
 
   public List<Long> clockReadings() {
     return clockReadings;
+  }
+
+  public boolean isLengthy() {
+    return lengthy;
   }
 
   public Occasion occasion() {

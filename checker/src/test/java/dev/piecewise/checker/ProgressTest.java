@@ -105,6 +105,42 @@ class ProgressTest {
   }
 
   @Test
+  void withPatienceARisingCounterIsAStallAndAWaitWithinItIsNot() {
+    Search once = Search.deep(Bounds.standard(), 1, 10);
+    assertThat(violationOf(asking(false, 1, -1).patience(1_000).search(once), OPTIONS).detail())
+        .contains("within 1,000 steps");
+    assertThat(asking(false, 400, 1).patience(1_000).search(once).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.SAMPLED);
+  }
+
+  /** Is done when its slow timer fires, but its quick one keeps putting that off. */
+  static final class Snoozer extends Idle {
+    boolean up;
+
+    @Override
+    public void start(Context context) {
+      remind("snooze", context);
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      up |= reminder.equals("alarm");
+      context.setTimer("snooze", Duration.ofSeconds(1));
+      context.setTimer("alarm", Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void aStallThatOnlyAnUntimelyTimerCuresNeedsPatienceToShow() {
+    Check check =
+        between(Snoozer::new, Idle::new)
+            .finishes("it gets up", view -> view.only(Snoozer.class).up)
+            .search(Search.deep(Bounds.standard().timers(0), 10, 10));
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
+    assertThat(violationOf(check.patience(1_000), OPTIONS).detail()).contains("snooze");
+  }
+
+  @Test
   void aCheckFailsIfItNeverGetsWhereItSaid() {
     Result result =
         asking(false, 0, 1)

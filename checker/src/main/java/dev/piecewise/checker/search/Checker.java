@@ -186,7 +186,10 @@ public final class Checker {
     hasScouted = true;
   }
 
-  /** An exhaustive search that was cut short is a sample, and says which bounds it did finish. Its goals guard only the claim to have exhausted them all. */
+  /**
+   * An exhaustive search that was cut short is a sample, and says which bounds it did finish. Its
+   * goals guard only the claim to have exhausted them all.
+   */
   private Result unfinished(String why) {
     covered.add(sampled());
     summarize("its exhaustive search " + why);

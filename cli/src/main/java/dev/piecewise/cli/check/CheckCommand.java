@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,6 +33,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
 public final class CheckCommand implements Callable<Integer> {
   private static final Duration USUAL_SLACK_TIME = Duration.ofSeconds(60);
+
+  /** With this much for all threads together, the usual exhaustive searches finish early on. */
+  private static final Duration LONG_TIME = Duration.ofHours(2);
 
   @Parameters(
       paramLabel = "NAME",
@@ -99,6 +103,11 @@ public final class CheckCommand implements Callable<Integer> {
           list && names.isEmpty() && !whole
               ? catalogue.all()
               : catalogue.select(names, whole ? Check.Occasion.CONTROL : Check.Occasion.ALWAYS);
+      if (names.isEmpty() && !whole && !list && hasLongTime()) {
+        Stream<Catalogue.Entry> lengthy =
+            catalogue.all().stream().filter(entry -> entry.check().isLengthy());
+        selected = Stream.concat(selected.stream(), lengthy).toList();
+      }
       if (selected.isEmpty()) {
         throw new Exit(Exit.BAD_INPUT, "there is no such check to run. See check --list.");
       }
@@ -113,6 +122,10 @@ public final class CheckCommand implements Callable<Integer> {
     } catch (CompositionError error) {
       throw new Exit(Exit.FAILED, error.getMessage());
     }
+  }
+
+  private boolean hasLongTime() {
+    return time != null && time.multipliedBy(threads).compareTo(LONG_TIME) >= 0;
   }
 
   private int list(List<Catalogue.Entry> selected) {

@@ -3,8 +3,10 @@ package dev.piecewise.store.proof;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.Logs;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Resharding;
@@ -17,11 +19,16 @@ import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.participant.checks.Participants;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.checks.Invariants;
 import dev.piecewise.store.replication.checks.Replicas;
 import dev.piecewise.store.table.checks.RealTables;
+import dev.piecewise.store.table.checks.SavedClaims;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Three nodes, each with a coordinator and a replica of both of two shards, so that one crash hits
@@ -29,12 +36,21 @@ import java.util.Map;
  */
 enum Cluster {
   ALL_REAL,
-  ON_LOG_MODELS;
+  ON_LOG_MODELS,
+
+  /** The control's large cluster: 32 shards on 6 nodes, three of which have clients. */
+  LARGE;
 
   static final List<Integer> NODES = List.of(0, 1, 2);
   static final List<Ref<Store.Request>> COORDINATORS =
       NODES.stream().map(Store.COORDINATOR::at).toList();
   static final ShardMap MAP = ShardMap.even(List.of(NODES, List.of(1, 2, 0)));
+
+  private static final ShardMap LARGE_MAP =
+      ShardMap.even(
+          IntStream.range(0, 32)
+              .mapToObj(shard -> List.of(shard % 6, (shard + 1) % 6, (shard + 3) % 6))
+              .toList());
 
   /** A node that never returns is, for safety, one that is slow to start. */
   static final Faults FAULTS =
@@ -44,20 +60,26 @@ enum Cluster {
 
   /** A check with the plan's faults, within what this cluster is promised to survive. */
   Check check(String name, Piece subject, Piece clients) {
-    Check check = Check.named(name).of(subject).faults(FAULTS);
+    Check check =
+        Check.named(name)
+            .of(subject)
+            .faults(FAULTS)
+            .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
+            .invariant("the log hears only of durable positions", SavedClaims::areTrue);
     return switch (this) {
-      case ALL_REAL ->
-          check
+      case ALL_REAL, LARGE ->
+          Invariants.addTo(check, this::logsIn)
               .within(clients.watchedBy("repairs", Repairs::new))
-              .damageOnlyWhen("the last damaged disk is repaired", it -> Repairs.areDone(it, MAP));
+              .damageOnlyWhen(
+                  "the last damaged disk is repaired", it -> Repairs.areDone(it, map()));
       case ON_LOG_MODELS -> check.within(clients);
     };
   }
 
   /** The store, with each layer held to its own promises, and only its coordinators showing. */
   Piece store() {
-    Piece shards = MAP.owners().stream().map(this::shard).reduce(Piece::and).orElseThrow();
-    return Coordinators.real(COORDINATORS, MAP, Coordinators.PATIENT)
+    Piece shards = map().owners().stream().map(this::shard).reduce(Piece::and).orElseThrow();
+    return Coordinators.real(COORDINATORS, map(), Coordinators.PATIENT)
         .and(Shards.promising(shards, Map.of()))
         .hide(
             Shard.REPLICA,
@@ -68,15 +90,32 @@ enum Cluster {
             Store.MAP_READER);
   }
 
+  private ShardMap map() {
+    return this == LARGE ? LARGE_MAP : MAP;
+  }
+
+  private List<List<Replica>> logsIn(View view) {
+    return map().ranges().stream()
+        .map(ShardMap.Range::owner)
+        .map(
+            owner ->
+                owner.nodes().stream()
+                    .map(node -> view.at(Log.REPLICA.at(node, owner.name()), Replica.class))
+                    .filter(replica -> replica != null && replica.hasStarted())
+                    .toList())
+        .toList();
+  }
+
   private Piece shard(ShardMap.Owner owner) {
     Piece log =
         switch (this) {
-          case ALL_REAL -> Logs.promising(Replicas.real(owner.name(), owner.nodes()));
+          case ALL_REAL, LARGE -> Logs.promising(Replicas.real(owner.name(), owner.nodes()));
           case ON_LOG_MODELS -> Logs.model(owner.name(), owner.nodes());
         };
     Piece replicas =
-        RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(COMMANDS_BETWEEN_SAVES));
-    return Participants.real(MAP, owner.shard(), Participants.TIGHT)
+        RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(COMMANDS_BETWEEN_SAVES))
+            .watchedBy("claims to have saved", SavedClaims::new);
+    return Participants.real(map(), owner.shard(), Participants.TIGHT)
         .and(Tables.promising(RealTables.stacked(replicas, log), Contents.EMPTY))
         .hide(Table.REPLICA, Table.CLIENT);
   }

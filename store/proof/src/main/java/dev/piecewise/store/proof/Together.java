@@ -18,11 +18,13 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyClient;
+import dev.piecewise.store.contracts.store.model.Improviser;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.server.connection.checks.ConnectionChecks;
 import dev.piecewise.store.server.connection.model.AnyClient.Habits;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -35,7 +37,7 @@ import java.util.stream.Stream;
 final class Together {
   private static final int WINDOW = 3;
   private static final Bounds STORM =
-      Bounds.standard().crashes(4).damagedDisks(2).duplicates(10).mishaps(16).inFlight(80);
+      Bounds.standard().crashes(6).damagedDisks(4).duplicates(16).mishaps(16).inFlight(80);
   private static final Map<Bytes, Cell> KEYS = Map.of(A, Cell.ABSENT, B, Cell.ABSENT);
 
   private static final Habits REDIS_CLIENT =
@@ -64,7 +66,9 @@ final class Together {
 
   /** What {@code --whole} runs. No model stands in for anything; two serve as the judge. */
   static List<Check> controls() {
-    return Stream.of(promises(), serializable(), redis(), progress()).map(Check::control).toList();
+    return Stream.of(promises(), serializable(), redis(), anything(), progress(), large())
+        .map(Check::control)
+        .toList();
   }
 
   private static Check promises() {
@@ -73,12 +77,26 @@ final class Together {
         .search(Search.deep(STORM, 2_000, 5_000));
   }
 
-  private static Check promises(String name, Cluster cluster) {
+  /**
+   * One crash here is a crash in 16 logs at once, but it takes thousands of steps to found them.
+   */
+  private static Check large() {
+    return tallied("whole.large.promises", Cluster.LARGE)
+        .reaches("a crash", view -> view.crashes() > 0)
+        .reachesMark("answered Committed")
+        .search(Search.deep(STORM.inFlight(2_000), 8, 20_000));
+  }
+
+  private static Check tallied(String name, Cluster cluster) {
     Piece store =
         StorePieces.promising(cluster.store(), false)
             .watchedBy("the service's promises", ServicePromises::new);
-    return cluster
-        .check(name, store, StorePieces.anyClients(COORDINATORS, Tallies.commands(), WINDOW, true))
+    return cluster.check(
+        name, store, StorePieces.anyClients(COORDINATORS, Tallies.commands(), WINDOW, true));
+  }
+
+  private static Check promises(String name, Cluster cluster) {
+    return tallied(name, cluster)
         .reaches(
             "after three crashes, a read finds five transactions",
             view -> view.crashes() >= 3 && view.only(ServicePromises.class).mostFound() >= 5)
@@ -108,6 +126,18 @@ final class Together {
         .reaches("three crashes", view -> view.crashes() >= 3)
         .reachesMark("answered Committed", "answered Declined", "answered InDoubt")
         .search(Search.deep(STORM, 200, 3_000));
+  }
+
+  /** The made-up commands that the coordinator's own check has. */
+  private static Check anything() {
+    var improviser = new Improviser(5, List.of(A, B, Tallies.F));
+    List<List<Command>> none = Collections.nCopies(COORDINATORS.size(), List.of());
+    Piece clients = StorePieces.anyClients(COORDINATORS, none, improviser, 1, false);
+    return ALL_REAL
+        .check("whole.anything", ALL_REAL.store(), clients)
+        .refines(StorePieces.model(COORDINATORS, Map.of(), false))
+        .reachesMark("answered Committed", "answered Declined")
+        .search(Search.deep(STORM, 60, 3_000));
   }
 
   private static Check redis() {

@@ -167,12 +167,12 @@ public final class CoordinatorChecks implements Suite {
             .refinement("lengthy.retry")
             .reachesMark(COMMITTED, DECLINED, "retried")
             .search(Search.exhaustive(TIGHT))
-            .onRequest(),
+            .lengthy(),
         Scene.small(Workload.oneTransfer())
             .resolving(0)
             .refinement("lengthy.mishap")
             .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT)
             .search(Search.exhaustive(TIGHT.timers(2).duplicates(1).mishaps(1)))
-            .onRequest());
+            .lengthy());
   }
 }

@@ -168,7 +168,8 @@ record Scene(
 
   private Piece clients(boolean insist) {
     Piece clients =
-        StorePieces.anyClients(addresses(), workload.commands(), workload.improviser(), workload.window(), insist);
+        StorePieces.anyClients(
+            addresses(), workload.commands(), workload.improviser(), workload.window(), insist);
     return workload.keepsMoney()
         ? clients.watchedBy(
             "balanced books", () -> new BalancedBooks(Workload.OPENING.size(), Workload.MONEY))

@@ -1,12 +1,12 @@
 package dev.piecewise.store.coordinator.checks;
 
-import dev.piecewise.store.contracts.store.model.Improviser;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.model.Improviser;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,8 @@ import java.util.Map;
  *     grow exponentially with it, so refinement checks keep it small
  * @param keepsMoney whether the only writes are transfers
  */
-record Workload(int window, boolean keepsMoney, List<List<Command>> commands, Improviser improviser) {
+record Workload(
+    int window, boolean keepsMoney, List<List<Command>> commands, Improviser improviser) {
   static final Bytes A = Bytes.of("a");
   static final Bytes B = Bytes.of("b");
   static final Bytes C = Bytes.of("c");

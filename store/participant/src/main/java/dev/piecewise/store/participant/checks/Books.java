@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What the checks ask of the real shards' tables and leaders. */
-final class Books {
+public final class Books {
   private Books() {}
 
   static boolean noneOverdrawn(View view) {
@@ -34,7 +34,7 @@ final class Books {
   }
 
   /** Timers would end such a wait, so that no progress check can see it. */
-  static boolean nobodyWaitsForNothing(View view) {
+  public static boolean nobodyWaitsForNothing(View view) {
     return view.all(Participant.class).stream()
         .map(Participant::status)
         .allMatch(status -> status.waiting() == 0 || status.undecided() > 0);

@@ -59,7 +59,7 @@ final class DeepChecks {
         refinement("surveys-at-length", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 1_000)
             .reaches("everything is answered", DeepChecks::isAnswered)
             .onRequest(),
-        agingRefinement(),
+        agingRefinement().lengthy(),
         anything(),
         anythingIsServed(),
         coordinatorsDie(),

@@ -21,10 +21,10 @@ final class ExhaustiveChecks {
     return List.of(
         twoConflicting("two-conflicting", 1, CALM.inFlight(2)),
         twoConflicting("two-conflicting-failover", 2, CALM.mishaps(1).inFlight(2).queued(3))
-            .onRequest(),
+            .lengthy(),
         twoDebits(),
         besideModel(),
-        declined().onRequest(),
+        declined().lengthy(),
         pipeline(),
         staleLeader(),
         largeReplaced(),

@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.contracts.shard.model.Repertoire;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -10,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.model.Errand;
+import dev.piecewise.store.contracts.shard.model.Repertoire;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -225,7 +225,9 @@ final class Workloads {
       Collections.nCopies(
           12,
           new Repertoire(
-              List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)), ID, DEADLINE_MILLIS));
+              List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)),
+              ID,
+              DEADLINE_MILLIS));
 
   private Workloads() {}
 

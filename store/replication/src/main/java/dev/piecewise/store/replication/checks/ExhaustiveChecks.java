@@ -71,7 +71,7 @@ final class ExhaustiveChecks {
         changingLeader(ONE_COMMAND.safety("leader-restarts-and-is-suspected"))
             .faults(ofFirstLeader(INTACT_DISK))
             .search(onceFounded(ONE_CRASH.timers(1)))
-            .onRequest());
+            .lengthy());
   }
 
   private static Check changingLeader(Check check) {

@@ -8,24 +8,36 @@ import dev.piecewise.store.replication.ReplicaStatus;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Why Raft is safe. A bug breaks these many steps before any client could tell. */
-final class Invariants {
+public final class Invariants {
   private Invariants() {}
 
   static Check addTo(Check check) {
-    return check
-        .invariant("a term has one leader", Invariants::leadersDifferInTerm)
-        .invariant("committed entries agree", forEachPair(Invariants::agreeOnCommitted))
-        .invariant("a leader has what was committed before", forEachPair(Invariants::inherits))
-        .invariant(
-            "no quorum would elect a log that lacks a commit", Invariants::commitsCannotBeLost);
+    return addTo(check, view -> List.of(States.replicas(view)));
   }
 
-  private static boolean leadersDifferInTerm(View view) {
+  /** The same for several logs, each given as those of its replicas that have started. */
+  public static Check addTo(Check check, Function<View, List<List<Replica>>> logs) {
+    Function<Predicate<List<Replica>>, Predicate<View>> ofEach =
+        holds -> view -> logs.apply(view).stream().allMatch(holds);
+    return check
+        .invariant("a term has one leader", ofEach.apply(Invariants::leadersDifferInTerm))
+        .invariant(
+            "committed entries agree", ofEach.apply(forEachPair(Invariants::agreeOnCommitted)))
+        .invariant(
+            "a leader has what was committed before",
+            ofEach.apply(forEachPair(Invariants::inherits)))
+        .invariant(
+            "no quorum would elect a log that lacks a commit",
+            ofEach.apply(Invariants::commitsCannotBeLost));
+  }
+
+  private static boolean leadersDifferInTerm(List<Replica> replicas) {
     var terms = new BitSet();
-    for (Replica replica : States.replicas(view)) {
+    for (Replica replica : replicas) {
       ReplicaStatus status = replica.status();
       if (status.elected()) {
         if (terms.get((int) status.term())) {
@@ -47,8 +59,7 @@ final class Invariants {
         || leader.status().term() < one.status().term();
   }
 
-  private static boolean commitsCannotBeLost(View view) {
-    List<Replica> replicas = States.replicas(view);
+  private static boolean commitsCannotBeLost(List<Replica> replicas) {
     Point committed = new Point(0, 0);
     for (Replica replica : replicas) {
       committed = replica.committed().index() > committed.index() ? replica.committed() : committed;
@@ -73,9 +84,8 @@ final class Invariants {
     return candidate.status().members().isQuorum(inFavour::get, trusted::get);
   }
 
-  private static Predicate<View> forEachPair(BiPredicate<Replica, Replica> holds) {
-    return view -> {
-      List<Replica> replicas = States.replicas(view);
+  private static Predicate<List<Replica>> forEachPair(BiPredicate<Replica, Replica> holds) {
+    return replicas -> {
       for (Replica one : replicas) {
         for (Replica other : replicas) {
           if (!holds.test(one, other)) {

@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.replication.Membership;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -70,11 +71,18 @@ final class States {
   }
 
   static boolean any(View view, Predicate<ReplicaStatus> holds) {
-    return statuses(view).stream().anyMatch(holds);
+    for (Replica replica : view.all(Replica.class)) {
+      if (replica.hasStarted() && holds.test(replica.status())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static List<Replica> replicas(View view) {
-    return view.all(Replica.class).stream().filter(Replica::hasStarted).toList();
+    var started = new ArrayList<>(view.all(Replica.class));
+    started.removeIf(replica -> !replica.hasStarted());
+    return started;
   }
 
   private static boolean lacksQuorum(View view) {

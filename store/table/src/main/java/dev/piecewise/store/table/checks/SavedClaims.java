@@ -12,13 +12,14 @@ import java.util.TreeMap;
  * What each table has told its log that it holds durably. The log's model cannot see a disk, so it
  * would never notice a false claim, whereas a real log would forget commands on the strength of it.
  */
-final class SavedClaims implements Monitor {
+public final class SavedClaims implements Monitor {
   private record Claim(Ref<?> table, long position) {}
 
   private final TreeMap<Integer, Claim> claims = new TreeMap<>();
 
-  static boolean areTrue(View view) {
-    return view.only(SavedClaims.class).claims.values().stream()
+  public static boolean areTrue(View view) {
+    return view.all(SavedClaims.class).stream()
+        .flatMap(table -> table.claims.values().stream())
         .allMatch(
             claim -> claim.position() <= TableStates.position(view.durableDisk(claim.table())));
   }

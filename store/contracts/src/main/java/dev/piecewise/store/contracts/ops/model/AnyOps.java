@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes up operations of every kind, for deep searches. A written workload holds only the mixes that
- * its author thought of. Keys and values are few, so that operations meet, and numbers are small or
- * at the very edge, so that floors and overflows matter.
+ * Makes up operations of every kind, for deep searches. A written workload holds only the mixes
+ * that its author thought of. Keys and values are few, so that operations meet, and numbers are
+ * small or at the very edge, so that floors and overflows matter.
  */
 public final class AnyOps {
   private static final int MOST = 3;

@@ -1,6 +1,5 @@
 package dev.piecewise.store.contracts.shard.model;
 
-import java.util.TreeMap;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
@@ -12,6 +11,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * Any number of coordinators that keep their side of the contract, and no more: they send each
@@ -116,7 +116,8 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   public void offer(Actions actions) {
     if (!undrawn.isEmpty()) {
       int number = undrawn.firstKey();
-      actions.may("think of an errand", it -> takeOn(undrawn.remove(number).draw(number, it), number));
+      actions.may(
+          "think of an errand", it -> takeOn(undrawn.remove(number).draw(number, it), number));
     }
     for (Call call : calls) {
       if (call.requests == 0 && (isWindowFull(call) || isEarly(call))) {
@@ -170,8 +171,9 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   /** An attempt that is cut along a split has to wait for the news of that split. */
   private boolean isEarly(Call call) {
     List<Call> parts = call.parts;
-    return parts.size() > 1 && parts.stream().map(it -> map.ownerOf(it.routed.slot())).distinct().count()
-        < parts.size();
+    return parts.size() > 1
+        && parts.stream().map(it -> map.ownerOf(it.routed.slot())).distinct().count()
+            < parts.size();
   }
 
   private boolean isWindowFull(Call call) {

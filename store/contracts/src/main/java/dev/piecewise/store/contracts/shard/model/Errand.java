@@ -9,7 +9,8 @@ import dev.piecewise.store.contracts.shard.Shard;
 import java.util.List;
 
 /** Something that {@link AnyCoordinator} may ask of the shards. */
-public sealed interface Errand permits Errand.Transact, Errand.Read, Errand.Scan, Errand.Count, Repertoire {
+public sealed interface Errand
+    permits Errand.Transact, Errand.Read, Errand.Scan, Errand.Count, Repertoire {
   /** One request, and a slot of the shard that it is for. */
   record Routed(int slot, Shard.Request request) {}
 

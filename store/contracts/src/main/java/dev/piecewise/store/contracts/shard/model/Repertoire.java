@@ -1,15 +1,15 @@
 package dev.piecewise.store.contracts.shard.model;
 
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Cursors;
-import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.model.AnyOps;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Cursors;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +41,8 @@ public record Repertoire(List<List<Bytes>> keys, Bytes id, long deadlineMillis) 
               ? new Scan(Cursors.of(context.choose(first)), 1 + context.choose(2))
               : new Count(Slots.of(context.choose(first)));
       default ->
-          new Transact(context.choose(STAMPS), 100L * context.choose(AGES) + number, parts(context));
+          new Transact(
+              context.choose(STAMPS), 100L * context.choose(AGES) + number, parts(context));
     };
   }
 

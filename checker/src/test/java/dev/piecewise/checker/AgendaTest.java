@@ -1,0 +1,60 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.between;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.SearchTest.Lock;
+import dev.piecewise.checker.SearchTest.Wanderer;
+import dev.piecewise.checker.search.Agenda;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AgendaTest {
+  /** No test waits for this, unless it fails. */
+  private static final Duration AGES = Duration.ofMinutes(5);
+
+  private static final Check ENDLESS = between(Wanderer::new, Wanderer::new);
+  private static final Search DEEP = Search.deep(Bounds.standard(), 1, 20);
+
+  private static List<Result> run(Options options, Duration time, Check... checks) {
+    List<Agenda.Item> items = Stream.of(checks).map(it -> new Agenda.Item(it, options)).toList();
+    return new Agenda(items, options.threads(), time, false, () -> {}).run(_ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void endlessChecksNeitherStarveTheOneThatFailsNorOutliveIt(int threads) {
+    Check failing = between(() -> new Lock(5), Idle::new).search(DEEP);
+    List<Result> results =
+        run(OPTIONS.threads(threads), AGES, ENDLESS, ENDLESS.search(DEEP), failing);
+
+    assertThat(failing.replay(results.getLast().trace().orElseThrow()).outcome())
+        .isEqualTo(Replay.Outcome.RECURRED);
+    assertThat(results).allMatch(result -> result.seconds() < AGES.toSeconds() / 4.0);
+    assertThat(results).noneMatch(result -> result.verdict() == Verdict.EXHAUSTED);
+  }
+
+  @Test
+  void anExhaustiveSearchThatIsCutShortIsASampleAndSaysWhatItDidNotReach() {
+    Check small = ENDLESS.search(Search.exhaustive(Bounds.standard().mishaps(5)));
+    List<Result> results =
+        run(OPTIONS.memoryBytes(4 << 20), AGES, ENDLESS.reachesMark("the moon"), small);
+
+    assertThat(results)
+        .extracting(Result::verdict)
+        .containsExactly(Verdict.SAMPLED, Verdict.EXHAUSTED);
+    assertThat(results.getFirst().summary()).contains("ran out of memory", "yet to reach the moon");
+  }
+
+  @Test
+  void aCheckThatNeverRanHasNotPassed() {
+    assertThat(run(OPTIONS, Duration.ZERO, ENDLESS, ENDLESS.search(DEEP)))
+        .allMatch(result -> result.verdict() == Verdict.INCONCLUSIVE);
+  }
+}

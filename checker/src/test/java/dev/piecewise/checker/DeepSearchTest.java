@@ -1,0 +1,108 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.ALICE;
+import static dev.piecewise.checker.Fixtures.BOB;
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.alice;
+import static dev.piecewise.checker.Fixtures.between;
+import static dev.piecewise.checker.Fixtures.bob;
+import static dev.piecewise.checker.Fixtures.violationOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.Spontaneous;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The shortcuts of deep search: copies that are picked in hindsight, and a single explanation. */
+class DeepSearchTest {
+  private static final int ROUNDS = 60;
+
+  /** Sends each number once the last is acknowledged. */
+  static final class Counter extends Idle {
+    private int next;
+
+    @Override
+    public void start(Context context) {
+      context.send(BOB.at(1), next);
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      if (message.equals(next) && next < ROUNDS) {
+        context.send(BOB.at(1), ++next);
+      }
+    }
+  }
+
+  /** Copes with any copy, except a very old one. */
+  static final class Forgetful extends Idle {
+    private int highest;
+
+    @Override
+    public void receive(Object message, Context context) {
+      highest = Math.max(highest, (Integer) message);
+      Require.that(highest - (Integer) message < ROUNDS - 10, "no copy is that old");
+      context.send(ALICE.at(0), message);
+    }
+  }
+
+  /** Makes small talk, and then tells its secret. If it has none, it first picks one unseen. */
+  static final class Teller extends Idle implements Spontaneous {
+    private int secret;
+    private int said;
+
+    Teller(int secret) {
+      this.secret = secret;
+    }
+
+    @Override
+    public void offer(Actions actions) {
+      if (secret == 0) {
+        actions.will("pick", context -> secret = 1 + context.choose(3));
+      } else if (said <= 10) {
+        actions.will("say", context -> context.send(ALICE.at(0), said++ < 10 ? "hm" : secret));
+      }
+    }
+  }
+
+  @Test
+  void aVeryLateCopyIsFoundAndItsRewrittenRunReplays() {
+    Bounds once = Bounds.standard().duplicates(1);
+    Check check = between(Counter::new, Forgetful::new).faults(Faults.lossy());
+    assertThat(
+            check
+                .search(Search.deep(once, 2_000, 150, Search.Strategy.UNIFORM))
+                .run(OPTIONS)
+                .verdict())
+        .isEqualTo(Verdict.SAMPLED);
+    violationOf(check.search(Search.deep(once, 2_000, 150)), OPTIONS);
+  }
+
+  private static Check telling(int secret) {
+    return Check.named("test")
+        .of(bob(() -> new Teller(secret)))
+        .refines(Piece.model("bob model").bind(_ -> new Teller(0), BOB).start(BOB.at(1)))
+        .within(alice(Idle::new))
+        .faults(Faults.reordering())
+        .search(Search.deep(Bounds.standard(), 100, 50));
+  }
+
+  @Test
+  void aWitnessGoesBackOnAWrongGuess() {
+    for (int secret = 1; secret <= 3; secret++) {
+      assertThat(telling(secret).run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
+    }
+  }
+
+  /** Against the clock the first runs have only a witness, so it must not explain too much. */
+  @Test
+  void aWitnessExplainsNothingThatTheModelCannotDo() {
+    Result result = telling(4).run(OPTIONS.threads(1).time(Duration.ofMinutes(5)));
+    assertThat(result.violation().orElseThrow().kind()).isEqualTo(Violation.Kind.REFINEMENT);
+    assertThat(result.schedules()).isLessThan(20);
+  }
+}
