@@ -137,7 +137,7 @@ class ProgressTest {
             .finishes("it gets up", view -> view.only(Snoozer.class).up)
             .search(Search.deep(Bounds.standard().timers(0), 10, 10));
     assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
-    assertThat(violationOf(check.patience(1_000), OPTIONS).detail()).contains("snooze");
+    assertThat(violationOf(check.patience(1_000), OPTIONS).detail()).contains("keep time");
   }
 
   @Test

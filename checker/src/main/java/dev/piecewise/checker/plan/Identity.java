@@ -33,7 +33,8 @@ public record Identity(String name, boolean model, Set<Object> code, Set<Object>
               ? binding.faces().getFirst().at(part.addresses().mapToInt(Ref::node).min().orElse(0))
               : own.getFirst();
       code.add(List.of(Set.copyOf(binding.faces()), binding.factory().apply(example).getClass()));
-      for (Ref<?> address : own.isEmpty() ? List.<Ref<?>>of(example) : own) {
+      List<Ref<?>> sampled = own.isEmpty() ? List.of(example) : own;
+      for (Ref<?> address : withSize ? sampled : List.<Ref<?>>of()) {
         size.add(List.of(address, Frozen.of(binding.factory().apply(address))));
       }
     }

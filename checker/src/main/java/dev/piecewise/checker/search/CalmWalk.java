@@ -79,10 +79,8 @@ final class CalmWalk {
     double earliest = Double.MAX_VALUE;
     for (Ready each : ready) {
       if (each.input instanceof Input.Remind) {
-        // A timer from before the walk has run for an unknown part of its time.
-        double deadline =
-            deadlines.computeIfAbsent(
-                world.timerOf(each), timer -> random.nextDouble() * delayOf(timer));
+        // A timer from before the walk counts as just set, or a long one might fire first.
+        double deadline = deadlines.computeIfAbsent(world.timerOf(each), this::delayOf);
         first = deadline < earliest ? each : first;
         earliest = Math.min(earliest, deadline);
       }

@@ -1,5 +1,8 @@
 package dev.piecewise.cli.check;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -172,13 +175,19 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
-    List<String> arguments = plans.stream().map(Plan::verify).toList();
+    Supplier<List<String>> verify = () -> plans.stream().map(Plan::verify).toList();
+    // Against the clock the searches do not wait for it.
+    var arguments =
+        time == null
+            ? CompletableFuture.completedFuture(verify.get())
+            : CompletableFuture.supplyAsync(verify);
     var memory = new Memory(verdicts, this::say);
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
     }
+    List<String> verified = awaited(arguments);
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
@@ -197,8 +206,8 @@ public final class CheckCommand implements Callable<Integer> {
       memory.reportCoverage(selected, document.putArray("coverage"));
     }
     if (code == Exit.HELD) {
-      arguments.forEach(document.putArray("plans")::add);
-      arguments.forEach(argument -> say("\n" + argument));
+      verified.forEach(document.putArray("plans")::add);
+      verified.forEach(argument -> say("\n" + argument));
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
     say(
@@ -231,6 +240,14 @@ public final class CheckCommand implements Callable<Integer> {
     memory.learn(unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
     fresh.forEach(result -> results.put(result.check().name(), result));
     return selected.stream().map(entry -> results.get(entry.check().name())).toList();
+  }
+
+  private static <T> T awaited(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException wrapper) {
+      throw wrapper.getCause() instanceof CompositionError error ? error : wrapper;
+    }
   }
 
   private Effort effortOf(List<Catalogue.Entry> sharing) {

@@ -8,6 +8,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -29,6 +30,7 @@ import dev.piecewise.store.table.checks.SavedClaims;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three nodes, each with a coordinator and a replica of both of two shards, so that one crash hits
@@ -108,15 +110,27 @@ enum Cluster {
 
   private Piece shard(ShardMap.Owner owner) {
     Piece log =
-        switch (this) {
-          case ALL_REAL, LARGE -> Logs.promising(Replicas.real(owner.name(), owner.nodes()));
-          case ON_LOG_MODELS -> Logs.model(owner.name(), owner.nodes());
-        };
+        this == ON_LOG_MODELS
+            ? Logs.model(owner.name(), owner.nodes())
+            : Replicas.real(owner.name(), owner.nodes());
     Piece replicas =
-        RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(COMMANDS_BETWEEN_SAVES))
-            .watchedBy("claims to have saved", SavedClaims::new);
+        RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(COMMANDS_BETWEEN_SAVES));
+    Piece table =
+        isWatched(owner)
+            ? Tables.promising(
+                RealTables.stacked(
+                    replicas.watchedBy("claims to have saved", SavedClaims::new),
+                    this == ON_LOG_MODELS ? log : Logs.promising(log)),
+                Contents.EMPTY)
+            : RealTables.stacked(replicas, log);
     return Participants.real(map(), owner.shard(), Participants.TIGHT)
-        .and(Tables.promising(RealTables.stacked(replicas, log), Contents.EMPTY))
+        .and(table)
         .hide(Table.REPLICA, Table.CLIENT);
+  }
+
+  /** A check has at most 30 monitors. The shards that no request goes to have only invariants. */
+  private boolean isWatched(ShardMap.Owner owner) {
+    return Stream.of(Tallies.A, Tallies.B, Tallies.F)
+        .anyMatch(key -> map().ownerOf(Slots.of(key)).equals(owner));
   }
 }

@@ -53,7 +53,16 @@ final class DeepChecks {
 
   private DeepChecks() {}
 
+  /** Whatever else a run is for, it may as well be held to the invariants. */
   static List<Check> all() {
+    return declared().stream()
+        .map(
+            check ->
+                check.invariants().isEmpty() ? Durability.addTo(Invariants.addTo(check)) : check)
+        .toList();
+  }
+
+  private static List<Check> declared() {
     return List.of(
         stormy(THREE.safety("deep", RESTARTS))
             .reachesMark("snapshot installed", "entries overwritten", "lead handed over")
