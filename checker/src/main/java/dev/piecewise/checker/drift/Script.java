@@ -50,6 +50,7 @@ final class Script {
   private final Map<Envelope, Source> sent = new HashMap<>();
   private Source lastOfModel;
   private boolean endsInModel;
+  private boolean endsInRequest;
 
   /** Runs the steps again in a world that still has the model. */
   Script(World world, List<Step> steps, Cast.Change change) {
@@ -58,6 +59,7 @@ final class Script {
       Envelope envelope = envelopeOf(step.input());
       Ref<?> actor = envelope != null ? envelope.to() : step.input().machine();
       endsInModel = actor != null && change.isModel(world.wiring().route(actor).part());
+      endsInRequest = endsInModel && envelope != null;
       try {
         world.take(step);
       } catch (Counterexample _) {
@@ -130,6 +132,11 @@ final class Script {
   /** Whether the run's last step is one of the model's handlers. */
   boolean endsInModel() {
     return endsInModel;
+  }
+
+  /** Whether that step is the model taking somebody's message. */
+  boolean endsInRequest() {
+    return endsInRequest;
   }
 
   /** The model's step that a cue waits for, or else its last one that anybody has heard of. */

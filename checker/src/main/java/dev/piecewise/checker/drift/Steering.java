@@ -174,13 +174,13 @@ final class Steering {
   private void judge(World world, Attempt attempt) {
     Cast cast = change.after();
     var run = new Followed(world.history().steps());
-    if (untestable || isBlind(cast.original().invariants(), world, cast.unseen())) {
-      followed = run;
-    } else if (isBlind(cast.original().finishes(), world, cast.gone())) {
+    // A portrait shows what a model holds, which need not include what it has only been asked.
+    List<Class<?>> unseen = script.endsInRequest() ? cast.gone() : cast.unseen();
+    if (untestable || isBlind(cast.original().invariants(), world, unseen)) {
       followed = run;
     } else if (violation.kind() == Violation.Kind.PROGRESS && followed == null) {
       Condition done = named(world.wiring().check.finishes()).findFirst().orElseThrow();
-      if (!attempt.finishes(done, CALM_STEPS)) {
+      if (!attempt.finishes(done, CALM_STEPS) || isBlind(cast.original().finishes(), world, cast.gone())) {
         followed = run;
         World again = rerun.newWorld();
         run.steps.forEach(again::take);
