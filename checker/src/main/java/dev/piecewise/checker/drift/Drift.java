@@ -85,7 +85,7 @@ public final class Drift {
               .filter(it -> DIAGNOSED.contains(it.violation().orElseThrow().kind()));
       Optional<Finding> second =
           other.flatMap(it -> new PuttingBack(it, counterparts, budget.share(0.1)).run());
-      if (second.isPresent() && second.get().clearsTheModels()) {
+      if (second.isPresent() && second.get().clears(first.get().blames())) {
         String note = "That is another failing run, of %s. Real code could not follow the first.";
         return second.map(it -> it.adding(note.formatted(other.get().check().name())));
       }

@@ -32,8 +32,9 @@ public record Finding(Kind kind, String text, String blames, Optional<Path> trac
         Optional.empty());
   }
 
-  boolean clearsTheModels() {
-    return kind == Kind.CONFIRMED || kind == Kind.FOLLOWED;
+  /** A run in which the model breaks its own assertion does not, however well it is followed. */
+  boolean clears(String model) {
+    return (kind == Kind.CONFIRMED || kind == Kind.FOLLOWED) && !blames.equals(model);
   }
 
   Finding adding(String line) {

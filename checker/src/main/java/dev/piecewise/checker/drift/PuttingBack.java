@@ -156,14 +156,15 @@ final class PuttingBack {
         String.format(
             Locale.ROOT,
             "not confirmed on real code, so the %s looks too loose. The real %s %s:\n%s"
-                + "That is after %,d attempts, and is no proof that it never can. If the"
-                + " model is right to allow this, the fault is with %s.",
+                + "That is after %,d attempts, and is no proof that it never can.%s",
             change.model(),
             change.real(),
             how,
             describe(source.get()),
             lost.attempts(),
-            original.blames());
+            original.blames().equals(change.model())
+                ? ""
+                : " If the model is right to allow this, the fault is with " + original.blames() + ".");
     return new Finding(Finding.Kind.TOO_LOOSE, text, change.model(), Optional.empty());
   }
 

@@ -70,6 +70,7 @@ final class Shrinker {
 
   private boolean mayGoOn() {
     return work < MOST_STEPS
+        && !session.allowance.isTimeUp()
         && (session.options.time() == null
             || System.nanoTime() - startNanos < LONGEST_WHEN_TIMED.toNanos());
   }
