@@ -164,7 +164,9 @@ final class PuttingBack {
             lost.attempts(),
             original.blames().equals(change.model())
                 ? ""
-                : " If the model is right to allow this, the fault is with " + original.blames() + ".");
+                : " If the model is right to allow this, the fault is with "
+                    + original.blames()
+                    + ".");
     return new Finding(Finding.Kind.TOO_LOOSE, text, change.model(), Optional.empty());
   }
 

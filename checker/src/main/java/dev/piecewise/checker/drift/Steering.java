@@ -180,7 +180,8 @@ final class Steering {
       followed = run;
     } else if (violation.kind() == Violation.Kind.PROGRESS && followed == null) {
       Condition done = named(world.wiring().check.finishes()).findFirst().orElseThrow();
-      if (!attempt.finishes(done, CALM_STEPS) || isBlind(cast.original().finishes(), world, cast.gone())) {
+      if (!attempt.finishes(done, CALM_STEPS)
+          || isBlind(cast.original().finishes(), world, cast.gone())) {
         followed = run;
         World again = rerun.newWorld();
         run.steps.forEach(again::take);
