@@ -74,7 +74,8 @@ Coordinators are checked against that same model while it splits.
 A leader began the joint change once the *new* members kept up. With a dead member among those kept, the log could stop for good, and the
 progress check excused it as a lost quorum. `replication.safety.shrinking-onto-the-dead` found it in 24 runs
 ([trace](../store/replication/traces/change-without-a-quorum.trace)). Now a quorum of the wanted members must first acknowledge a mark from
-after the request. The first of them is handed the lead at the next heartbeat, not after ten.
+after the request. The first of them is handed the lead at the next heartbeat, not after ten. On six processes on a busy machine, three moves
+(the leader alone, all three replicas, two of them) held a client's `INCR`s up for 86 ms at most, with no error.
 
 ## Left open
 
