@@ -52,9 +52,27 @@ one that will never commit. So the subtle bug stays beyond the audit, and the ch
 The same runs showed that the evidence was not small: one cycle printed a `MULTI` of 200 lines. Operations are now cut down to the keys that
 the violation names.
 
+## How much it misses
+
+I ran it once against each of 36 bugs that others had written for the checker (659bad5, seed 1, two to four minutes each): the 20 of
+resharding under 20 splits, kills half-way and pauses, and 16 more of my choosing under the default faults. **It caught 11.**
+
+| Bugs in | Caught | By a wrong answer | By a node's own assertion, or a hang |
+|---|---|---|---|
+| Resharding | 6 of 20 | `ids-stay-behind`, `uncommitted-writes-stay-behind`, `undecided-attempts-stay-behind`, `write-lands-after-the-last-parcel` | `both-sides-commit-the-whole-part`, `copies-share-a-name` |
+| The coordinator | 2 of 3 | `decline-answered-before-it-is-recorded`, `withdrawn-means-failed` | |
+| Replication | 2 of 9 | `suspect-votes` | `commit-past-the-verified-prefix` |
+| The table | 1 of 4 | `copy-takes-its-last-position` | |
+
+Most of the others need a particular order of several messages and crashes. So a clean audit says that the running system has no common
+bug, and that disks, sockets and threads behave as the checker assumes. It is no substitute for the checks. I added a count of the keys at
+the end for two of the misses, `new-keys-are-not-counted` and `scan-runs-past-the-split`; twelve splits drew out neither.
+
 ## Wrong guesses
 
 - **That a verb's length is the operation's.** `split` returns about a second after it is asked, mostly waiting for replicas to settle, so a
   kill "half-way" could come after the work was done. A kill now counts only if the status still lacks the change once the victim is dead.
 - **That a wait belongs to the fault in which it ends.** A 2-second cut was blamed for 16 s that the fault before it had caused. It now
   belongs to the one in which it began.
+- **That a decline needs a write that was seen.** That holds once everything has been read back. In a run that was cut short, a write in doubt
+  had landed unseen, and the checker accused the store. Such a write now excuses a decline until a later read shows that it never landed.
