@@ -1,5 +1,6 @@
 package dev.piecewise.cli.wire;
 
+import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
@@ -61,6 +62,28 @@ final class RawClient implements AutoCloseable {
       }
     }
     return reply.toString();
+  }
+
+  /** Reads a reply of any size, and keeps only its first line. */
+  String skimReply() throws IOException {
+    String first = line();
+    int count = "$*".indexOf(first.charAt(0)) < 0 ? -1 : Integer.parseInt(first.substring(1).strip());
+    if (first.charAt(0) == '$' && count >= 0) {
+      in.skipNBytes(count + 2);
+    }
+    for (int item = 0; first.charAt(0) == '*' && item < count; item++) {
+      skimReply();
+    }
+    return first;
+  }
+
+  /** Waits until the server sends more, or ends the connection. */
+  boolean isClosedByServer() throws IOException {
+    try {
+      return in.read() < 0;
+    } catch (SocketException _) {
+      return true;
+    }
   }
 
   private String line() throws IOException {

@@ -9,6 +9,9 @@ final class KeyspaceCommands {
   /** COUNT is only a hint, so a larger one is lowered without an error. */
   private static final int MAX_SCAN_COUNT = 1_000;
 
+  /** Each byte of a key may be tried against the whole pattern, on a thread that others share. */
+  private static final int MAX_PATTERN_BYTES_TIMES_KEYS = 16 << 10;
+
   private KeyspaceCommands() {}
 
   static Call scan(Arguments in) {
@@ -27,7 +30,8 @@ final class KeyspaceCommands {
         throw Misuse.failing(Problems.SYNTAX);
       }
     }
-    var scan = new Command.Scan(cursor, (int) Math.min(count, MAX_SCAN_COUNT));
+    long most = Math.min(MAX_SCAN_COUNT, MAX_PATTERN_BYTES_TIMES_KEYS / (match.pattern().length() + 1));
+    var scan = new Command.Scan(cursor, (int) Math.min(count, most));
     return new Call.Keyspace(scan, strings ? match : Glob.NOTHING);
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.door;
 
+import java.util.Comparator;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,17 +12,25 @@ import org.slf4j.LoggerFactory;
 /**
  * All of a node's clients, and the memory that each holds. Every client has limits of its own, but
  * thousands at their limits would still fill the heap. Making them wait would not do, since half a
- * request frees nothing until it is whole. So the client that holds most is closed.
+ * request frees nothing until it is whole. So one is closed: the one that has held most for
+ * longest, which is one that has stalled, and not one that is just sending something large.
  */
 final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
 
   private final int maxClients;
   private final long budgetBytes;
-  private final Map<Channel, Long> holdings = new HashMap<>();
+  private final Map<Channel, Holding> holdings = new HashMap<>();
   private long heldBytes;
   private long admitted;
   private long evicted;
+
+  /** A client's memory, and since when it has given none back. */
+  private record Holding(long bytes, long sinceNanos) {
+    double blame(long nowNanos) {
+      return (double) bytes * (nowNanos - sinceNanos + 1);
+    }
+  }
 
   record Census(int connected, long admitted, long evicted, long heldBytes) {}
 
@@ -35,25 +44,31 @@ final class Clients {
     if (holdings.size() >= maxClients) {
       return 0;
     }
-    holdings.put(client, 0L);
+    holdings.put(client, new Holding(0, 0));
     return ++admitted;
   }
 
   synchronized void remove(Channel client) {
-    Long held = holdings.remove(client);
-    heldBytes -= held == null ? 0 : held;
+    Holding held = holdings.remove(client);
+    heldBytes -= held == null ? 0 : held.bytes();
   }
 
   synchronized void nowHolds(Channel client, long bytes) {
-    Long before = holdings.replace(client, bytes);
-    heldBytes += before == null ? 0 : bytes - before;
+    Holding before = holdings.get(client);
+    if (before == null) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    boolean afresh = before.bytes() == 0 || bytes < before.bytes();
+    holdings.put(client, new Holding(bytes, afresh ? nowNanos : before.sinceNanos()));
+    heldBytes += bytes - before.bytes();
     while (heldBytes > budgetBytes) {
-      var largest = Collections.max(holdings.entrySet(), Map.Entry.comparingByValue());
-      Channel victim = largest.getKey();
+      var worst = Collections.max(holdings.entrySet(), Comparator.comparingDouble(it -> it.getValue().blame(nowNanos)));
+      Channel victim = worst.getKey();
       LOG.warn(
           "Closing client {}, which holds {} bytes: clients are out of memory",
           victim.remoteAddress(),
-          largest.getValue());
+          worst.getValue().bytes());
       remove(victim);
       evicted++;
       var _ = victim.close();

@@ -25,6 +25,9 @@ public final class RequestReader {
   /** Redis's own limit. A greater length is taken for noise, not for a request worth skipping. */
   private static final int MAX_PLAUSIBLE_LENGTH = 512 << 20;
 
+  /** A longer word is given memory only as it arrives, so a bare header cannot claim a megabyte. */
+  private static final int FIRST_WORD_BYTES = 4 << 10;
+
   private static final int NOT_A_LENGTH = Integer.MIN_VALUE;
 
   private byte[] line = new byte[32];
@@ -40,6 +43,8 @@ public final class RequestReader {
   /** The word being read, or null if it is being skipped. */
   private byte[] word;
 
+  private int wordLength;
+
   /** How much of the current word is still to come, its line end included. */
   private int wordBytesLeft;
 
@@ -54,7 +59,8 @@ public final class RequestReader {
 
   /** The memory taken by the request that is not yet whole. */
   public long heldBytes() {
-    return line.length + requestBytes + (long) words.size() * WORD_OVERHEAD_BYTES;
+    int unclaimed = word == null ? 0 : wordLength - word.length;
+    return line.length + requestBytes - unclaimed + (long) words.size() * WORD_OVERHEAD_BYTES;
   }
 
   /** The memory taken by a request that this reader returned. */
@@ -114,7 +120,8 @@ public final class RequestReader {
       oversized = "request is larger than 8 MiB";
     }
     if (oversized == null) {
-      word = new byte[length];
+      word = new byte[Math.min(length, FIRST_WORD_BYTES)];
+      wordLength = length;
       requestBytes += length;
     }
     wordBytesLeft = length + 2;
@@ -127,7 +134,11 @@ public final class RequestReader {
       if (word == null) {
         in.skipBytes(count);
       } else {
-        in.readBytes(word, word.length - (wordBytesLeft - 2), count);
+        int filled = wordLength - (wordBytesLeft - 2);
+        if (filled + count > word.length) {
+          word = Arrays.copyOf(word, Math.min(wordLength, 4 * (filled + count)));
+        }
+        in.readBytes(word, filled, count);
       }
       wordBytesLeft -= count;
       return null;
