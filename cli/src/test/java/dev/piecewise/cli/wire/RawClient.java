@@ -1,6 +1,5 @@
 package dev.piecewise.cli.wire;
 
-import java.net.SocketException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.List;
 
 /** A client that shows replies byte for byte. Each char of a string stands for one byte. */
@@ -67,7 +67,8 @@ final class RawClient implements AutoCloseable {
   /** Reads a reply of any size, and keeps only its first line. */
   String skimReply() throws IOException {
     String first = line();
-    int count = "$*".indexOf(first.charAt(0)) < 0 ? -1 : Integer.parseInt(first.substring(1).strip());
+    int count =
+        "$*".indexOf(first.charAt(0)) < 0 ? -1 : Integer.parseInt(first.substring(1).strip());
     if (first.charAt(0) == '$' && count >= 0) {
       in.skipNBytes(count + 2);
     }

@@ -30,7 +30,8 @@ final class KeyspaceCommands {
         throw Misuse.failing(Problems.SYNTAX);
       }
     }
-    long most = Math.min(MAX_SCAN_COUNT, MAX_PATTERN_BYTES_TIMES_KEYS / (match.pattern().length() + 1));
+    long most =
+        Math.min(MAX_SCAN_COUNT, MAX_PATTERN_BYTES_TIMES_KEYS / (match.pattern().length() + 1));
     var scan = new Command.Scan(cursor, (int) Math.min(count, most));
     return new Call.Keyspace(scan, strings ? match : Glob.NOTHING);
   }

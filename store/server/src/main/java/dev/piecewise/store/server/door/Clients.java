@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.door;
 
-import java.util.Comparator;
 import io.netty.channel.Channel;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,9 @@ final class Clients {
     holdings.put(client, new Holding(bytes, afresh ? nowNanos : before.sinceNanos()));
     heldBytes += bytes - before.bytes();
     while (heldBytes > budgetBytes) {
-      var worst = Collections.max(holdings.entrySet(), Comparator.comparingDouble(it -> it.getValue().blame(nowNanos)));
+      var worst =
+          Collections.max(
+              holdings.entrySet(), Comparator.comparingDouble(it -> it.getValue().blame(nowNanos)));
       Channel victim = worst.getKey();
       LOG.warn(
           "Closing client {}, which holds {} bytes: clients are out of memory",
