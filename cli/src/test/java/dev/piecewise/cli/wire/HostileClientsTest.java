@@ -140,7 +140,7 @@ class HostileClientsTest {
     int count = 30_000;
     RawClient loader = join();
     String all = lines(count, id -> "TXN load" + id + " ADD x" + id + " 1 ADD y" + id + " 1");
-    inBackground(
+    var _ = inBackground(
         () -> {
           loader.write(all);
           return null;
@@ -183,7 +183,7 @@ class HostileClientsTest {
     }
     var words = new ArrayList<String>();
     for (Future<String> reply : replies) {
-      words.add(reply.get().split("\\s")[0]);
+      words.add(reply.get().split("\\s", 2)[0]);
     }
     return words;
   }
@@ -195,7 +195,7 @@ class HostileClientsTest {
 
   private static long evicted() throws IOException {
     try (var client = new RawClient(cluster.port(0))) {
-      return Long.parseLong(client.call("INFO").split("evicted_clients:")[1].split("\r")[0]);
+      return Long.parseLong(client.call("INFO").replaceAll("(?s).*evicted_clients:(\\d+).*", "$1"));
     }
   }
 

@@ -175,10 +175,10 @@ final class Gate {
     return pass;
   }
 
-  /** One slow shard's queue must not fill the room that all of them share. */
+  /** Neither heavy requests nor the queues of slow shards may fill the room that all share. */
   private void hold(Pass pass, Turnstile turnstile, Context context) {
     int mostSeats = settings.door().waitingSeats();
-    if (waitingSeats >= (turnstile == main ? mostSeats : mostSeats / 2)) {
+    if (waitingSeats >= (turnstile == main && pass.seats == 1 ? mostSeats : mostSeats * 3 / 4)) {
       refuse(pass, "refused: too much work", context);
     } else {
       context.mark(turnstile == main ? "waited at the gate" : "waited for a slow shard");

@@ -51,7 +51,7 @@ public record Settings(
       int slackMillis,
       int standingTicks,
       int holdTicks) {
-    static final Door PRODUCTION = new Door(8_192, 4, 32_768, 64 << 20, 128, 10, 3, 20, 30, 2);
+    static final Door PRODUCTION = new Door(8_192, 4, 65_536, 64 << 20, 128, 10, 3, 20, 30, 2);
 
     /** So many seats, and no queue. */
     public static Door fixed(int seats) {

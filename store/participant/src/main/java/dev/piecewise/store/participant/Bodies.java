@@ -23,7 +23,7 @@ import java.util.Set;
  */
 final class Bodies {
   /** A fetch takes on tasks until they examine this share of the shard's memory. */
-  private static final int FETCHES_IN_MEMORY = 16;
+  private static final int FETCHES_IN_MEMORY = 64;
 
   private final long reign;
   private final Workspace workspace;
@@ -53,9 +53,9 @@ final class Bodies {
     return !largeRowsOf(task).isEmpty() && queue.add(task);
   }
 
-  /** Begins the next fetch, once there is room for what will come of it. */
+  /** Begins the next fetch. The table is asked only once the results of the last have left. */
   void advance(Context context) {
-    if (queue.isEmpty() || !fetching.isEmpty() || outbox.heldBytes() >= memoryBytes / 2) {
+    if (queue.isEmpty() || !fetching.isEmpty()) {
       return;
     }
     workspace.shed(locks::isInUse);
@@ -73,7 +73,7 @@ final class Bodies {
       }
     }
     List<Bytes> bodies = outlines.keySet().stream().sorted().toList();
-    context.send(context.self(Table.REPLICA), new Table.Read(reign, Question.BODIES.id(), bodies));
+    outbox.sendOnceDurable(context.self(Table.REPLICA), new Table.Read(reign, Question.BODIES.id(), bodies));
   }
 
   /** Takes the table's answer, and returns the tasks that waited for it. */
