@@ -140,11 +140,12 @@ class HostileClientsTest {
     int count = 30_000;
     RawClient loader = join();
     String all = lines(count, id -> "TXN load" + id + " ADD x" + id + " 1 ADD y" + id + " 1");
-    var _ = inBackground(
-        () -> {
-          loader.write(all);
-          return null;
-        });
+    var _ =
+        inBackground(
+            () -> {
+              loader.write(all);
+              return null;
+            });
     for (int id = 0; id < count; id++) {
       assertThat(loader.reply()).isEqualTo("+COMMITTED\r\n");
     }

@@ -139,7 +139,7 @@ final class Gate {
     long nowMillis = nowMillis(context);
     tick(main, nowMillis, context);
     for (Turnstile turnstile : slowShards.values()) {
-      turnstile.window.expectNoBetterThan(main.window);
+      turnstile.window.compareWith(main.window);
       tick(turnstile, nowMillis, context);
       if (turnstile.hasQueue()) {
         stirred.add(turnstile);

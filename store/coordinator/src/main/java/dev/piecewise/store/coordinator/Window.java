@@ -36,6 +36,7 @@ final class Window {
   /** How often a window that holds work back doubts that delays have to be so long. */
   private static final int PERIODS_BETWEEN_DOUBTS = 8;
 
+  private static final int TIMES_THE_CLUSTER = 3;
   private static final int LONGEST_PERIOD_MILLIS = 10_000;
 
   private final Settings.Door settings;
@@ -47,6 +48,9 @@ final class Window {
   private int delayMillis;
 
   private int bestMillis;
+
+  /** No delay up to this is late. */
+  private int excusedMillis;
 
   /** Follows a falling delay at once, and a rising one only if several samples in a row agree. */
   private int latestMillis;
@@ -111,12 +115,13 @@ final class Window {
 
   /** Whether a delay is late by some measure, given what this window knows of the best. */
   boolean isLate(int millis, Measure by) {
-    return bestMillis != UNKNOWN && millis > targetMillis(by);
+    return bestMillis != UNKNOWN && millis > Math.max(excusedMillis, targetMillis(by));
   }
 
-  /** No one shard is expected to be quicker than the cluster. */
-  void expectNoBetterThan(Window other) {
-    bestMillis = Math.max(bestMillis, other.bestMillis);
+  /** A shard is not to blame for what it has in common with the whole cluster. */
+  void compareWith(Window cluster) {
+    bestMillis = Math.max(bestMillis, cluster.bestMillis);
+    excusedMillis = TIMES_THE_CLUSTER * cluster.delayMillis;
   }
 
   void take(int seats) {

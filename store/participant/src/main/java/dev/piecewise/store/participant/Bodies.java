@@ -73,7 +73,8 @@ final class Bodies {
       }
     }
     List<Bytes> bodies = outlines.keySet().stream().sorted().toList();
-    outbox.sendOnceDurable(context.self(Table.REPLICA), new Table.Read(reign, Question.BODIES.id(), bodies));
+    outbox.sendOnceDurable(
+        context.self(Table.REPLICA), new Table.Read(reign, Question.BODIES.id(), bodies));
   }
 
   /** Takes the table's answer, and returns the tasks that waited for it. */
