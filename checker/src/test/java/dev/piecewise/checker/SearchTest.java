@@ -133,6 +133,13 @@ class SearchTest {
   }
 
   @Test
+  void aDeepSearchThatNeverReachesAGoalFailsInTheEnd() {
+    Check check = lock(100).reachesMark("digits 1", "digits 99");
+    Result result = check.search(Search.deep(Bounds.standard(), 50, 20)).run(OPTIONS);
+    assertThat(result.violation().orElseThrow().promise()).isEqualTo("never reaches digits 99");
+  }
+
+  @Test
   void aSeedGivesTheSameRunsOnAnyNumberOfThreads() {
     Check check = lock(100).search(Search.deep(Bounds.standard(), 1_000, 20));
     assertThat(check.run(OPTIONS.threads(1)).steps())

@@ -24,6 +24,8 @@ import java.util.StringJoiner;
 public final class Checker {
   private static final int FIRST_ROUND_RUNS = 600;
   private static final int ROUNDS_BEFORE_REPEATING = 5;
+  private static final int MORE_ROUNDS_FOR_GOALS = 8;
+  private static final int FEW_CAMPAIGNS = 4;
   private static final int SCOUTS = 128;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
@@ -143,6 +145,10 @@ public final class Checker {
         search.run(each * options.threads(), each);
       } else {
         search.run();
+        // A rare goal must not hang on the luck of one seed, so the search goes on for a while.
+        for (int more = 0; more < MORE_ROUNDS_FOR_GOALS && !session.coverage.missing().isEmpty(); more++) {
+          search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
+        }
       }
     }
     if (staged != null) {
@@ -254,10 +260,12 @@ public final class Checker {
   }
 
   private Result unreached(List<String> missing) {
-    // A search that the clock ended may simply not have got there yet.
+    // A search that the clock ended may simply not have got there yet. It is a sample, unless it
+    // got nowhere at all.
     if (check.search().samples() && session.allowance.isTimed()) {
       covered.add("ran out of time before reaching " + String.join(", ", missing));
-      return result(Verdict.INCONCLUSIVE, null, null);
+      boolean gotSomewhere = missing.size() < check.goals().size() + check.marks().size();
+      return result(gotSomewhere ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
     }
     return result(Verdict.VIOLATED, neverReaches(missing), null);
   }

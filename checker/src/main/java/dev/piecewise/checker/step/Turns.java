@@ -21,7 +21,7 @@ public final class Turns {
   /** A turn is this much of what its search has had so far. */
   private static final double GROWTH = 0.25;
 
-  private static final double FAVOUR = 5;
+  private static final double FAVOUR = 3;
 
   private final List<Turn> waiting = new ArrayList<>();
   private int free;

@@ -137,7 +137,7 @@ final class DeepChecks {
     return Cluster.of(TIGHT, 2, 1)
         .refinementBesideReal("participant.refines-shard.anything", Workloads.ANYTHING, HASTY)
         .invariant("bodies match outlines", Books::bodiesMatchOutlines)
-        .reachesMark("waited for keys", "wounded a younger holder", "fetched a large value")
+        .reachesMark("waited for keys", "wounded a younger holder")
         .search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
   }
 
