@@ -146,7 +146,9 @@ public final class Checker {
       } else {
         search.run();
         // A rare goal must not hang on the luck of one seed, so the search goes on for a while.
-        for (int more = 0; more < MORE_ROUNDS_FOR_GOALS && !session.coverage.missing().isEmpty(); more++) {
+        for (int more = 0;
+            more < MORE_ROUNDS_FOR_GOALS && !session.coverage.missing().isEmpty();
+            more++) {
           search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
         }
       }

@@ -29,10 +29,21 @@ public final class Coordinators {
   public static final Settings PATIENT =
       new Settings(TICK, Settings.Door.fixed(4), 2, 1, 1, 3, 5, 2, 9);
 
-  /** Patient, behind a gate that narrows to a seat at the first late answer, and soon refuses. Its tick is short, so that a late answer makes it wait for many. */
+  /**
+   * Patient, behind a gate that narrows to a seat at the first late answer, and soon refuses. Its
+   * tick is short, so that a late answer makes it wait for many.
+   */
   static final Settings CROWDED =
       new Settings(
-          Duration.ofMillis(1), new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1), 2, 1, 1, 3, 5, 2, 9);
+          Duration.ofMillis(1),
+          new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1),
+          2,
+          1,
+          1,
+          3,
+          5,
+          2,
+          9);
 
   /** Hasty, with one seat and room for one to wait. */
   static final Settings QUEUEING =
