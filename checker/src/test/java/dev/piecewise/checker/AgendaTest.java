@@ -8,6 +8,7 @@ import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.SearchTest.Lock;
 import dev.piecewise.checker.SearchTest.Wanderer;
 import dev.piecewise.checker.search.Agenda;
+import dev.piecewise.machine.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +51,33 @@ class AgendaTest {
         .extracting(Result::verdict)
         .containsExactly(Verdict.SAMPLED, Verdict.EXHAUSTED);
     assertThat(results.getFirst().summary()).contains("ran out of memory", "yet to reach the moon");
+  }
+
+  @Test
+  void aGoalThatOnlyTheScoutsReachIsStillMissed() {
+    Check vacuous =
+        between(() -> new Fixtures.Greeter(1, 2), Answerer::new)
+            .reachesMark("crowded")
+            .search(Search.exhaustive(Bounds.standard().inFlight(2)));
+
+    assertThat(vacuous.run(OPTIONS).verdict()).isEqualTo(Verdict.VIOLATED);
+    assertThat(run(OPTIONS, AGES, vacuous).getFirst().verdict()).isEqualTo(Verdict.VIOLATED);
+  }
+
+  /** Gets to its mark only by having four messages in flight. */
+  static final class Answerer extends Idle {
+    private boolean answered;
+
+    @Override
+    public void receive(Object message, Context context) {
+      if (message.equals(3)) {
+        context.mark("crowded");
+      } else if (!answered) {
+        answered = true;
+        List.of(4, 5, 6, 7).forEach(answer -> context.send(Fixtures.ALICE.at(0), answer));
+        context.send(context.self(Fixtures.BOB), 3);
+      }
+    }
   }
 
   @Test

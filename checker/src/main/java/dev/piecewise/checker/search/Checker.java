@@ -190,7 +190,7 @@ public final class Checker {
     Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
     var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
     var search = new DeepSearch(session, scouts, starts, null, 0);
-    search.run(SCOUTS, SCOUTS);
+    session.coverage.disregarding(() -> search.run(SCOUTS, SCOUTS));
     hasScouted = true;
   }
 

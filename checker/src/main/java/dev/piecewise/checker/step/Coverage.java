@@ -62,6 +62,15 @@ public final class Coverage {
     return mostModelStates.get();
   }
 
+  /** Runs a search that goes beyond the check's bounds, so that what it reaches does not count. */
+  public void disregarding(Runnable search) {
+    List<Condition> goals = unreached;
+    Set<String> marked = Set.copyOf(marks);
+    search.run();
+    unreached = goals;
+    marks.retainAll(marked);
+  }
+
   public void forgetCuts() {
     cutBy.clear();
   }
