@@ -159,6 +159,17 @@ class RecordingTest {
   }
 
   @Test
+  void aPausedNodeDoesNotHideWhatTheOthersHaveDoneSince() throws Exception {
+    try (var recorder = new Recorder(0, scope(0), Stage.CODEC);
+        var paused = new Recorder(1, scope(1), Stage.CODEC)) {
+      started(paused).taking("last words");
+      recorder.heard(1, paused.life(), paused.now());
+      started(recorder).taking("later");
+      assertThat(messagesIn(0, 1)).containsExactly("last words", "later");
+    }
+  }
+
+  @Test
   void anotherScopeSetsTheRecordingAside() throws Exception {
     life(0, "old");
     Recorder.setAsideUnless(scope(0).folder(), "another");

@@ -103,6 +103,13 @@ final class Life {
     return copy.array();
   }
 
+  /** Whether the node has added records since this was made. */
+  boolean hasGrown() throws IOException {
+    try (FileChannel file = FileChannel.open(folder.resolve("head"))) {
+      return new Head(file, FileChannel.MapMode.READ_ONLY).get(Field.WRITTEN) > bytes();
+    }
+  }
+
   long bytes() {
     return bytesInFile + tail.length;
   }

@@ -59,7 +59,13 @@ public final class Recording {
       throw new IllegalArgumentException("these are not the parts of one recording");
     }
     label = labels.iterator().next();
-    lives.values().forEach(ofNode -> lowerHorizon(ofNode.getLast()));
+    for (List<Life> ofNode : lives.values()) {
+      try {
+        lowerHorizon(ofNode.getLast());
+      } catch (IOException failure) {
+        throw new Gap(folders.get(ofNode.getLast().node) + " cannot be read: " + failure);
+      }
+    }
   }
 
   private void open(Path folder) throws IOException {
@@ -78,14 +84,21 @@ public final class Recording {
     folders.put(node, folder);
   }
 
-  /** If a peer has heard a later stamp than a node's last, the node did more than is here. */
-  private void lowerHorizon(Life last) {
-    boolean cutShort =
+  /**
+   * If a peer has heard a later stamp than a node's last, the node did more than is here. One that
+   * is paused or cut off has caused nothing since, and must not hide all that the others went on to
+   * do.
+   */
+  private void lowerHorizon(Life last) throws IOException {
+    long heard =
         lives.values().stream()
             .flatMap(List::stream)
-            .anyMatch(peer -> peer.heard.getOrDefault(last.node, 0L) > last.clock);
-    if (last.running || cutShort) {
-      // A running node sets its clock before it adds the record.
+            .mapToLong(peer -> peer.heard.getOrDefault(last.node, 0L))
+            .max()
+            .orElseThrow();
+    boolean cutShort = heard > last.clock;
+    // A running node sets its clock before it adds the record.
+    if (cutShort || (heard == last.clock && last.hasGrown())) {
       horizon = Math.min(horizon, last.clock - 1);
     }
     if (last.ending != Head.Ending.WITH_THE_LIFE) {
