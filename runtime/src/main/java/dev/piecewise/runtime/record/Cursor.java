@@ -6,15 +6,15 @@ import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
 import dev.piecewise.runtime.net.CausalClock;
 import dev.piecewise.runtime.record.Head.Ending;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -31,7 +31,7 @@ final class Cursor implements Closeable {
   private final Set<Long> allLives;
   private final Predicate<String> subjects;
   private final Codec codec;
-  private final Map<Integer, Watched> running = new LinkedHashMap<>();
+  private final IntObjectMap<Watched> running = new IntObjectHashMap<>();
   private final Deque<Recorded> here = new ArrayDeque<>();
   private Life life;
   private Records records;
@@ -87,7 +87,7 @@ final class Cursor implements Closeable {
     stamp = records.stamp;
     switch (records.kind) {
       case MET -> {
-        if (!allLives.contains(ByteBuffer.wrap(records.payload).getLong())) {
+        if (!allLives.contains(ByteBuffer.wrap(records.bytes).getLong(records.offset))) {
           gap =
               "node %d heard from node %d, which recorded nothing of that"
                   .formatted(node, records.number);
@@ -130,7 +130,7 @@ final class Cursor implements Closeable {
   }
 
   private Envelope envelope() throws IOException {
-    if (codec.decode(records.payload, 0, records.length) instanceof Envelope envelope) {
+    if (codec.decode(records.bytes, records.offset, records.length) instanceof Envelope envelope) {
       return envelope;
     }
     throw new IOException("a record holds no message");

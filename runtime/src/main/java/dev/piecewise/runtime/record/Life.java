@@ -1,7 +1,11 @@
 package dev.piecewise.runtime.record;
 
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.codec.MalformedValue;
 import dev.piecewise.runtime.record.Head.Ending;
 import dev.piecewise.runtime.record.Head.Field;
+import io.netty.util.collection.IntObjectHashMap;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -114,6 +118,29 @@ final class Life {
     return bytesInFile + tail.length;
   }
 
+  /** How many records each subject has, up to any damage. Only the starts are decoded. */
+  Map<String, Long> weights(Codec codec) {
+    var subjects = new HashMap<Integer, String>();
+    var counts = new IntObjectHashMap<long[]>();
+    try (Records all = records()) {
+      while (all.next()) {
+        if (all.kind == Kind.STARTED
+            && codec.decode(all.bytes, all.offset, all.length)
+                instanceof Envelope(_, String subject)) {
+          subjects.put(all.number, subject);
+          counts.put(all.number, new long[1]);
+        } else if (all.kind != Kind.MET && counts.get(all.number) instanceof long[] count) {
+          count[0]++;
+        }
+      }
+    } catch (IOException | MalformedValue _) {
+      // Whoever reads the records will come to the gap.
+    }
+    var weights = new HashMap<String, Long>();
+    subjects.forEach((number, subject) -> weights.merge(subject, counts.get(number)[0], Long::sum));
+    return weights;
+  }
+
   Records records() throws IOException {
     InputStream file = new Exactly(Files.newInputStream(folder.resolve("records")), bytesInFile);
     return new Records(new SequenceInputStream(file, new ByteArrayInputStream(tail)));
@@ -126,11 +153,6 @@ final class Life {
     Exactly(InputStream in, long bytes) {
       super(in);
       left = bytes;
-    }
-
-    @Override
-    public int available() {
-      return 0;
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The recordings of a cluster's nodes, as far as they went when they were opened. Any number of
@@ -119,6 +120,13 @@ public final class Recording {
 
   public long bytes() {
     return lives.values().stream().flatMap(List::stream).mapToLong(Life::bytes).sum();
+  }
+
+  /** How many records each subject has, from a quick pass: for sharing the work out evenly. */
+  public Map<String, Long> weights() {
+    return lives.values().stream().flatMap(List::stream).toList().parallelStream()
+        .flatMap(life -> life.weights(codec).entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
   /** Whether some node is still adding to it. */

@@ -1,6 +1,5 @@
 package dev.piecewise.runtime.record;
 
-import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,14 +18,19 @@ final class Records implements Closeable {
   long stamp;
   Kind kind;
   int number;
-  byte[] payload = new byte[1024];
+
+  /** The payload lies in this array, until the next record is read. */
+  byte[] bytes = new byte[64 << 10];
+
+  int offset;
   int length;
 
   private final InputStream in;
-  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuffer unread = ByteBuffer.wrap(bytes).limit(0);
 
   Records(InputStream in) {
-    this.in = new BufferedInputStream(in, 64 << 10);
+    this.in = in;
   }
 
   /** The slow part of a checksum, which a writer works out before it takes a lock. */
@@ -46,31 +50,54 @@ final class Records implements Closeable {
     return Long.hashCode((((stamp + 1) * golden + kind) * golden + number) * golden);
   }
 
-  /** Reads the next record into the fields. False at the end. */
+  /** Reads the next record into the fields. False at the end. Every thread reads every record. */
   boolean next() throws IOException {
-    int read = in.readNBytes(header.array(), 0, HEADER_BYTES);
-    if (read == 0) {
+    if (!fill(HEADER_BYTES)) {
+      if (unread.hasRemaining()) {
+        throw new IOException("a record is torn");
+      }
       return false;
     }
-    length = header.clear().getInt();
-    int sum = header.getInt();
-    stamp = header.getLong();
-    int ordinal = header.get();
-    number = header.getInt();
-    if (read < HEADER_BYTES || length < 0 || length > MOST_PAYLOAD_BYTES) {
+    length = unread.getInt();
+    int sum = unread.getInt();
+    stamp = unread.getLong();
+    int ordinal = unread.get();
+    number = unread.getInt();
+    if (length < 0 || length > MOST_PAYLOAD_BYTES || !fill(length)) {
       throw new IOException("a record is torn");
     }
-    if (payload.length < length) {
-      payload = new byte[length];
-    }
-    if (in.readNBytes(payload, 0, length) < length
-        || (sumOf(payload, length) ^ mix(stamp, ordinal, number)) != sum
+    offset = unread.position();
+    unread.position(offset + length);
+    checksum.reset();
+    checksum.update(bytes, offset, length);
+    if (((int) checksum.getValue() ^ mix(stamp, ordinal, number)) != sum
         || ordinal < 0
         || ordinal >= KINDS.length) {
       throw new IOException("a record fails its checksum");
     }
     kind = KINDS[ordinal];
     return true;
+  }
+
+  /** Returns whether so many bytes are there to be read. */
+  private boolean fill(int wanted) throws IOException {
+    if (unread.remaining() >= wanted) {
+      return true;
+    }
+    if (bytes.length < wanted) {
+      bytes = new byte[wanted];
+      unread = ByteBuffer.wrap(bytes).put(unread);
+    } else {
+      unread.compact();
+    }
+    while (unread.position() < wanted) {
+      int read = in.read(bytes, unread.position(), unread.remaining());
+      if (read < 0) {
+        break;
+      }
+      unread.position(unread.position() + read);
+    }
+    return unread.flip().remaining() >= wanted;
   }
 
   @Override

@@ -64,8 +64,11 @@ record StartingRows(Path file, Codec codec) {
         if (keyBytes < 0 || keyBytes > records.length) {
           throw new IOException("a key is longer than its row");
         }
-        Object value = codec.decode(records.payload, keyBytes, records.length - keyBytes);
-        reader.accept(new Disk.Row(Bytes.wrap(Arrays.copyOf(records.payload, keyBytes)), value));
+        int valueAt = records.offset + keyBytes;
+        Object value = codec.decode(records.bytes, valueAt, records.length - keyBytes);
+        reader.accept(
+            new Disk.Row(
+                Bytes.wrap(Arrays.copyOfRange(records.bytes, records.offset, valueAt)), value));
       }
     }
     throw new IOException("rows are missing");

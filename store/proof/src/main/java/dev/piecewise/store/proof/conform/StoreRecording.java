@@ -10,15 +10,19 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** What the nodes of one cluster have recorded, as work for the checker. */
 public final class StoreRecording {
+  private record Share(Set<Integer> founders, long weight) {}
+
   private final Codec codec = RecordingPlan.codec();
   private final Recording recording;
   private final ClusterConfig config;
@@ -35,26 +39,25 @@ public final class StoreRecording {
     return recording;
   }
 
-  /** The founding shards that were recorded, each with its offspring. */
-  public List<Integer> lineages() {
-    return config.tuning().recording().sampleOf(config.shards());
+  /** Deals the lineages and placement to so many threads, or fewer: the busiest first. */
+  public List<Subject> subjects(int threads) {
+    var weights = new TreeMap<Integer, Long>(Map.of(Group.DIRECTORY, 1L));
+    config.tuning().recording().sampleOf(config.shards()).forEach(id -> weights.put(id, 1L));
+    recording
+        .weights()
+        .forEach((name, it) -> weights.merge(founderOf(Group.idOf(name)), it, Long::sum));
+    var shares = new PriorityQueue<Share>(Comparator.comparingLong(Share::weight));
+    for (int founder :
+        weights.keySet().stream().sorted(Comparator.comparing(weights::get)).toList().reversed()) {
+      Share share = shares.size() < threads ? new Share(new HashSet<>(), 0) : shares.remove();
+      share.founders().add(founder);
+      shares.add(new Share(share.founders(), share.weight() + weights.get(founder)));
+    }
+    return shares.stream().map(it -> subject(id -> it.founders().contains(founderOf(id)))).toList();
   }
 
-  /** Deals the lineages to so many threads, or fewer. The first also gets placement. */
-  public List<Subject> subjects(int threads) {
-    List<Integer> lineages = lineages();
-    int shares = Math.min(threads, lineages.size());
-    var subjects = new ArrayList<Subject>();
-    for (int share = 0; share < shares; share++) {
-      int first = share;
-      Set<Integer> own =
-          IntStream.iterate(first, place -> place < lineages.size(), place -> place + shares)
-              .mapToObj(lineages::get)
-              .collect(Collectors.toSet());
-      subjects.add(
-          subject(id -> id == Group.DIRECTORY ? first == 0 : own.contains(id % config.shards())));
-    }
-    return subjects;
+  private int founderOf(int group) {
+    return group == Group.DIRECTORY ? group : group % config.shards();
   }
 
   private Subject subject(IntPredicate groups) {
