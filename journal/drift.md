@@ -42,16 +42,17 @@ found in the 6 to 9 s that they got, so **these lean towards shallow bugs**.
 | 3, fresh mutants, after the fixes below | 18 | 11 | 5 | 2 | 0 |
 
 Of the 42 confirmations, 2 needed the ordinary search, 1 needed another run, and 5 left a model standing in further down. They took
-1 to 14 s. All but one of the followed and undecided were hangs. The four wrong answers:
+1 to 14 s. The followed and undecided were all hangs. The four wrong answers:
 
 - Two were hangs, whose traces were full of needless mishaps because shortening them is costly. A step that cannot be followed in
   such a trace now blames nobody new. The price is that a model which causes a hang by an impossible *message* is not blamed.
 - One invariant looked at what a model had been asked, which its portrait does not show.
 - One was our bug: a predicate that could not be tested on real code was taken to hold.
 
-Loosened models of the table, log, shard and store were each blamed, on the one run that each got with the final search. The table's
-was right by luck: its trace had 348 steps, time ran out, and the assertion had named the sender anyway. On short traces it is
-diagnosed, and a test shows that. The shard's run showed that a model which breaks its own assertion could be "followed", and so cleared.
+Loosened models of the table, log, shard and store got one run each under `--time 45s`, and each was blamed. Only for the store's
+did the diagnosis *move* the blame: in the others an assertion had named the model already. The log's was diagnosed as too loose.
+The table's trace had 348 steps, and time ran out; on a short trace the blame moves, and a test shows that. The shard's run showed a
+bug, since fixed: a run in which the model broke its own assertion was "followed", and was taken to clear it.
 
 ## What cannot be known
 
