@@ -129,8 +129,8 @@ final class Life {
                 instanceof Envelope(_, String subject)) {
           subjects.put(all.number, subject);
           counts.put(all.number, new long[1]);
-        } else if (all.kind != Kind.MET && counts.get(all.number) instanceof long[] count) {
-          count[0]++;
+        } else if (all.kind != Kind.MET && counts.containsKey(all.number)) {
+          counts.get(all.number)[0]++;
         }
       }
     } catch (IOException | MalformedValue _) {
