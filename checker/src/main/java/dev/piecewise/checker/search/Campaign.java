@@ -24,6 +24,9 @@ final class Campaign {
   private static final int EVERY_EXPLANATION_ONE_IN = 16;
 
   private static final int THRIFT_WHEN_TIMED = 8;
+  private static final int FIRST_SLOW_RUN = 50;
+
+  private static final int STEPS_BETWEEN_TURNS = 256;
 
   /** Getting back to a rare state costs as much as a run, so several runs begin there. */
   private static final int RUNS_PER_RESTART = 6;
@@ -51,6 +54,7 @@ final class Campaign {
   private final List<RareStates> rare;
 
   private long attempts;
+  private long freshRuns;
   private long freshSteps;
   private long restartedSteps;
 
@@ -81,8 +85,10 @@ final class Campaign {
 
   private void begin(long run) {
     long thrift = hurried ? THRIFT_WHEN_TIMED : 1;
-    boolean audited = run % (AUDIT_ONE_IN * thrift) == 0;
-    boolean witnessed = (hurried ? run + 1 : run) % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
+    // Against the clock the slow kinds of run come late, since a shallow bug should show at once.
+    long number = hurried ? freshRuns++ + AUDIT_ONE_IN * thrift - FIRST_SLOW_RUN : run;
+    boolean audited = number % (AUDIT_ONE_IN * thrift) == 0;
+    boolean witnessed = number % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
     History start = owner.starts.get(random.nextInt(owner.starts.size()));
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
     if (strategies.contains(Strategy.SWARM) && random.nextBoolean()) {
@@ -173,6 +179,9 @@ final class Campaign {
     Novelty novelty = rare.isEmpty() ? null : new Novelty(world);
     int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
     do {
+      if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
+        session.allowance.takeTurn();
+      }
       session.coverage.visit(world);
       if (steps.taken() != null) {
         session.coverage.marked(world.lastReaction().marks);

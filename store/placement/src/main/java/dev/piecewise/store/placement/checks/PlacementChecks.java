@@ -100,6 +100,7 @@ public final class PlacementChecks implements Suite {
         .of(LARGE.onModels(patience, 3))
         .within(Placements.anyOperator(LARGE.nodes(), UPKEEP.subList(2, 6), 2))
         .faults(FAULTS)
+        .patience(30_000)
         .finishes("every change ends, and each node runs just its replicas", LARGE::isSettled)
         .reachesMark("shard split", "shard moved")
         .search(Search.deep(STORM, 100, 800));
