@@ -21,7 +21,7 @@ transfers a second did not hold, and the work multiplied: clients resend every 1
 coordinator, and coordinators resend to shards that are slow, not deaf (834,000 times for 503,000 requests). Nothing is refused until
 queues hold thousands, which is seconds of work. Cold JVMs on a busy machine reach that state at a few hundred a second: the demo, when
 it offered 500 a second after 3 s of warm-up, showed longest waits of 0.4 to 9 s over eight runs, and at 200 after 6 s, 88 to 171 ms
-over four (on a somewhat less busy machine). The cure to try first is to refuse by time in the queue, and not by its length.
+over four (on a somewhat less busy machine). The cure to try first is to refuse by time in the queue, and not by its length: see [overload.md](overload.md).
 
 **Faults at random.** Three runs of about three minutes, with 54 steps in all (kills, pauses, erased and copied folders, two nodes,
 all nodes, and some of those during a catch-up), ended healthy and passed their audits.

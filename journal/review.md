@@ -15,7 +15,7 @@ megabyte of value.
 | One `MULTI` of 4,000 `APPEND` and `GET` pairs on a 1 MB value | Each read kept its own copy, and the limit on reads was applied afterwards. The leader ran out of heap. With 16,000 appends alone it stalled for over 5 s | Reads are counted as they come, and appends share one copy. `BeyondRedisTest`, `OpsTest` |
 | 12 `SCAN … COUNT 1000` at once, over values of 1 MiB | Each page brought 257 values. Out of heap | One page at a time for a shard, and 32 rows unless the last was light. `ParticipantTest` |
 | 600 `MGET`s at once, of 8 MiB each | A turn made all its frames before any counted against the peer's limit. Out of direct memory | They count as they are made: 563 were answered and 37 got `TRYAGAIN`. `RemoteLinkTest` |
-| Three `EXISTS` at once, each of 700 keys of 1 MiB on one shard | A leader loads the whole value of every key that a request names. Out of heap | **Still so** |
+| Three `EXISTS` at once, each of 700 keys of 1 MiB on one shard | A leader loads the whole value of every key that a request names. Out of heap | Mended later: [large-values.md](large-values.md) |
 
 The last needs the table to answer a read in parts, or large values to have rows of their own. Either changes a contract.
 

@@ -44,7 +44,4 @@ the monitors, and refinement does its best work in the small exhaustive checks.
 
 ## Left open
 
-- **One client can exhaust a node's memory.** Rows are loaded whole before their size is known, and admission counts only the
-  bytes in requests. Three concurrent `EXISTS` of 700 keys, each with a value of 1 MiB, killed a real node. Loads need a budget
-  in bytes, and a part that exceeds it has to be declined before all its rows have come.
 - Every prepare reads the table for an earlier vote, even for a hot key that is in memory.

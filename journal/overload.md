@@ -1,0 +1,77 @@
+# Overload: a gate in each coordinator
+
+**Problem.** Nothing was refused until queues held seconds of work, and by then clients and coordinators were resending all of it
+([backlogs.md](backlogs.md)). We want the excess refused before any shard works on it, yet nothing refused in a burst or an election,
+no shard shutting out the others, and loaders slowed instead of refused.
+
+## The design
+
+- A **window** bounds the work in flight, in *seats*: one for a small request, more for a wide or heavy one. It stands open, and costs
+  almost nothing, until the lower quartile of votes has been late for 300 ms. Late is twice the best delay seen, plus 20 ms.
+- What does not fit waits, clients taking turns. Once the queue has stood for 300 ms, *hasty* requests wait 20 ms at most. Holding
+  them that long also paces clients that resend at once. *Patient* ones wait up to 4 s, and the two kinds share the seats evenly.
+- Ordinary commands are patient, since a connection runs one at a time. For `TXN`, `Temper` guesses from how the client sends.
+- A shard whose median is far above the rest gets a window of its own. Work that waits for a shard without a leader gives its seats back.
+- Nothing is resent to a shard whose answers take that long anyway, or that has not answered a probe.
+
+Safety is the old rule: no shard has heard of a request at the gate. `coordinator.refines.gate` and the two `crowded` checks run it
+with tiny windows. *When* it refuses is tested in virtual time, by `OverloadTest`.
+
+## What was tried
+
+Single runs of `bench --overload` on three nodes and four cores of a very busy machine, where capacity wandered by a factor of two or more.
+
+| The window | What happened |
+|---|---|
+| Delays counted in ticks; an eighth off for each late period (d420c7c) | Refusals took 146 to 397 ms. One cold run served almost nothing: noise was taken for a slow disk, the best delay crept up to 61 ticks, and the window stayed open |
+| By the clock, and cut deeper while late (30fe9ca) | Kept 73%, refusals 53 ms. But each hiccup cut it to a few dozen seats, and it refused at half the peak |
+| Never below the best recent rate times the target (87d9085) | Served almost nothing on a starved machine: the best delay crept up again, and ticks that ran late inflated the rate |
+| The same by the clock, raising the best delay only after 20 cuts that cost throughput. Kept | Offered 24,000/s, it committed 2,700 to 4,100/s, with room for about 4,400 by its CPU time. Refusals 77 ms |
+
+## Wrong guesses
+
+- That a quick refusal is a quick reply. Replies keep their order, so one request that waits holds up every refusal behind it, the
+  client hears silence, and resends. So while the main queue stands, the shards' queues are cut short too.
+- That patience could be judged afresh all the time. A swamped client's replies come in clumps, so it looks just like a loader, and
+  would never be refused again. Haste is now for good.
+- That a window was enough. In virtual time a hot shard fell to nothing with its window at four seats, all from resends.
+- Joining copies of an id at one coordinator was not built: clients resend to *another* node.
+
+## Measured on a quiet machine
+
+One run of each at 04fc56a, on 32 cores. A time limit cut the runs short, and **the reports of the surges themselves were lost**. What
+is left is from the climb to the peak, in steps of 4 s, on three nodes with four cores. Committed each second, in two runs each:
+
+| Offered | With the gate | With its windows fixed open |
+|---|---|---|
+| 15,259 | 12,761 and 12,800 | 12,450 and 14,790 |
+| 19,073 | 13,286 and 9,550 | 10,160 and 14,455 |
+| 23,842 | 5,449 and 7,006 | 2,753 and 845 |
+
+So in the first seconds at 1.8 times capacity the gate kept 41% and 55% of the peak, against 22% and 6%. That is short of the 70% aimed for.
+Answers that take over a second are not counted. Afterwards shards stopped being blamed for a slowness that they all share, which had
+caused 38% of refusals in a busy run.
+
+Other traffic, on 256 shards in 12 processes, at about 7,500 commits a second (40% of the peak) for 5 s. Every audit passed and nothing was
+refused. The run of `stock` was cut off. Waits in ms, p50 / p99:
+
+| `--traffic` | Transfers | Reads | Beside them |
+|---|---|---|---|
+| uniform | 7 / 25 | 5 / 17 | |
+| one-key | 10 / 56 | 5 / 38 | |
+| moving | 6 / 28 | 5 / 29 | |
+| hot-reads | 8 / 25 | 6 / 21 | |
+| bursts | 7 / 98 | 6 / 87 | |
+| wide | 7 / 100 | 6 / 41 | `TXN` 13 / 135, `MGET` 18 / 148 |
+| watch | 7 / 23 | 6 / 22 | A whole loop 23 / 269 |
+| large | 7 / 23 | 6 / 24 | `SET` 14 / 44, `GET` 9 / 23 |
+
+Nothing starves, but wide requests quadruple the transfers' p99. That was not looked into.
+
+## Left open
+
+- A refusal takes as long as the slowest request before it on its connection.
+- The window is open for the first 300 ms of a surge, and what gets in then takes about a second to drain.
+- Links that suddenly become several times slower cause refusals for about 5 s, until the window has learned them (in virtual time).
+- A connection that has sent 16 `TXN`s one by one is hasty even when it later loads data.
+- What a closed connection has already passed to the coordinator still runs.
