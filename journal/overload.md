@@ -15,7 +15,8 @@ no shard shutting out the others, and loaders slowed instead of refused.
 - Nothing is resent to a shard whose answers take that long anyway, or that has not answered a probe.
 
 Safety is the old rule: no shard has heard of a request at the gate. `coordinator.refines.gate` and the two `crowded` checks run it
-with tiny windows. *When* it refuses is tested in virtual time, by `OverloadTest`.
+with tiny windows. *When* it refuses is tested in virtual time, by `OverloadTest`. The checks caught two planted bugs: a refused
+request that stays queued, and one that is dropped without an answer.
 
 ## What was tried
 
@@ -26,7 +27,8 @@ Single runs of `bench --overload` on three nodes and four cores of a very busy m
 | Delays counted in ticks; an eighth off for each late period (d420c7c) | Refusals took 146 to 397 ms. One cold run served almost nothing: noise was taken for a slow disk, the best delay crept up to 61 ticks, and the window stayed open |
 | By the clock, and cut deeper while late (30fe9ca) | Kept 73%, refusals 53 ms. But each hiccup cut it to a few dozen seats, and it refused at half the peak |
 | Never below the best recent rate times the target (87d9085) | Served almost nothing on a starved machine: the best delay crept up again, and ticks that ran late inflated the rate |
-| The same by the clock, raising the best delay only after 20 cuts that cost throughput. Kept | Offered 24,000/s, it committed 2,700 to 4,100/s, with room for about 4,400 by its CPU time. Refusals 77 ms |
+| The same by the clock, raising the best delay only after 20 cuts that cost throughput (57a6c1e) | Kept 57% of 2,977/s over 10 s, and recovered in 4 s. Nearly all the loss was in the first four seconds, spent on what had got in before the window closed |
+| And even while open, at most 300 ms of its best recent rate, or 512 seats. Kept | **Kept 84% of 3,045/s, refusals took 81 ms (p99 900 ms), and it recovered within 1 s**; 721 MiB at most for a node |
 
 ## Wrong guesses
 
@@ -49,8 +51,8 @@ is left is from the climb to the peak, in steps of 4 s, on three nodes with four
 | 23,842 | 5,449 and 7,006 | 2,753 and 845 |
 
 So in the first seconds at 1.8 times capacity the gate kept 41% and 55% of the peak, against 22% and 6%. That is short of the 70% aimed for.
-Answers that take over a second are not counted. Afterwards shards stopped being blamed for a slowness that they all share, which had
-caused 38% of refusals in a busy run.
+Answers that take over a second are not counted. Afterwards the open window got its bound, and shards stopped being blamed for a slowness
+that they all share, which had caused 38% of refusals in a busy run. **The final design has not been measured on a quiet machine.**
 
 Other traffic, on 256 shards in 12 processes, at about 7,500 commits a second (40% of the peak) for 5 s. Every audit passed and nothing was
 refused. The run of `stock` was cut off. Waits in ms, p50 / p99:
@@ -71,7 +73,7 @@ Nothing starves, but wide requests quadruple the transfers' p99. That was not lo
 ## Left open
 
 - A refusal takes as long as the slowest request before it on its connection.
-- The window is open for the first 300 ms of a surge, and what gets in then takes about a second to drain.
+- In the first two or three seconds of a surge, those who are served wait up to a second.
 - Links that suddenly become several times slower cause refusals for about 5 s, until the window has learned them (in virtual time).
 - A connection that has sent 16 `TXN`s one by one is hasty even when it later loads data.
 - What a closed connection has already passed to the coordinator still runs.

@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * How much work may be under way, judged by how long answers take. It stands wide open until they
- * have been late for several periods, so bursts and stalls never feel it. Then it shrinks to what
- * keeps the service busy without a queue, and it opens again by itself as answers become prompt.
+ * How much work may be under way, judged by how long answers take. It stands open until they have
+ * been late for several periods, so bursts and stalls never feel it. Then it shrinks to what keeps
+ * the service busy without a queue, and it opens again by itself as answers become prompt.
  */
 final class Window {
   static final int UNKNOWN = -1;
@@ -35,6 +35,11 @@ final class Window {
 
   /** How often a window that holds work back doubts that delays have to be so long. */
   private static final int PERIODS_BETWEEN_DOUBTS = 8;
+
+  // A surge is noticed only after a while. Even an open window takes no more than this much of the
+  // work that it is used to, or all that came meanwhile would have to be worked off first.
+  private static final int OPEN_MILLIS = 300;
+  static final int FIRST_SEATS = 512;
 
   private static final int TIMES_THE_CLUSTER = 3;
   private static final int LONGEST_PERIOD_MILLIS = 10_000;
@@ -96,7 +101,7 @@ final class Window {
   }
 
   boolean hasRoom() {
-    return inUse < limit;
+    return inUse < limit && inUse < Math.max(FIRST_SEATS, bestRate * OPEN_MILLIS / 1_000);
   }
 
   /** Whether it holds nothing back, and has no reason to. */

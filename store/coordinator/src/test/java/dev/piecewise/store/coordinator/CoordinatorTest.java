@@ -140,9 +140,7 @@ class CoordinatorTest {
 
   @Test
   void workBeyondTheLimitIsRefused() {
-    for (int count = 0;
-        count <= Rig.SETTINGS.door().seats() + Rig.SETTINGS.door().waitingSeats();
-        count++) {
+    for (int count = 0; count <= Window.FIRST_SEATS + Rig.SETTINGS.door().waitingSeats(); count++) {
       rig.ask(TRANSFER);
     }
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());

@@ -147,14 +147,14 @@ public final class CoordinatorChecks implements Suite {
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .safety("safety.crowded")
-            .clockReadings(0, 500)
+            .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
             .search(Search.deep(LOOSE, 1000, 400)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .progress("progress.crowded")
-            .clockReadings(0, 500)
+            .clockReadings(0, 10, 100, 500)
             .reachesMark("waited for a slow shard", "refused: overload")
             .search(Search.deep(LOOSE, 300, 300)));
   }

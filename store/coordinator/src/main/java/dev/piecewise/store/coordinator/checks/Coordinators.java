@@ -36,7 +36,7 @@ public final class Coordinators {
   static final Settings CROWDED =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Door(2, 1, 4, 1 << 20, 2, 1, 1, 0, 2, 1),
+          new Settings.Door(2, 1, 4, 1 << 20, 1, 1, 1, 0, 2, 1),
           2,
           1,
           1,
