@@ -72,6 +72,9 @@ Nothing starves, but wide requests quadruple the transfers' p99. That was not lo
 
 ## Left open
 
+- **Stubborn clients still win.** They resend 5 ms after each refusal, for 15 s. In one busy run at 8885154 on four cores they drew up to
+  210,000 refusals a second, the cluster kept 54% of 2,879/s, and 15 s after the surge it had not recovered. Memory stayed at 572 MiB and
+  the audit passed. The cure to try is to stop reading, for a while, from a connection that is being refused.
 - A refusal takes as long as the slowest request before it on its connection.
 - In the first two or three seconds of a surge, those who are served wait up to a second.
 - Links that suddenly become several times slower cause refusals for about 5 s, until the window has learned them (in virtual time).
