@@ -176,6 +176,24 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void aDirectoryThatHasLostItsLastChangesLearnsThemFromTheHosts() throws Exception {
+    try (var cluster = TestCluster.start(dir, 5, 1, "--no-balance", "--repair-after=3600")) {
+      write(cluster, 0);
+      cluster.kill(2);
+      cluster.run("move", 0, "--to", "3,4,0").succeeds();
+      for (int node : List.of(0, 1)) {
+        cluster.kill(node);
+        Folders.erase(cluster.data(node));
+        cluster.start(node);
+      }
+      cluster.run("start", 2, "--accept-risk").succeeds();
+
+      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
+      assertAllRead(cluster, 3);
+    }
+  }
+
   private Survey survey() {
     return LocalCluster.in(new ClusterFolder(dir)).survey();
   }

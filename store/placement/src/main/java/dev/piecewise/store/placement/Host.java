@@ -162,6 +162,9 @@ public final class Host implements Machine<Object> {
     }
     if (news.leader() != Post.HEARSAY) {
       leader = news.leader();
+      if (news.changes().epoch() < chart.epoch()) {
+        context.send(Post.directoryAt(leader), new Post.Recalled(chart));
+      }
       if (reportedTo != leader) {
         reportedTo = leader;
         report(context);

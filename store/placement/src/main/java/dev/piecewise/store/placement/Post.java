@@ -39,6 +39,9 @@ public final class Post {
 
   public record Forward(Placement.Ask ask) implements ToDirectory {}
 
+  /** The whole chart of a host that has had older {@link News} from the directory. */
+  public record Recalled(Chart chart) implements ToDirectory {}
+
   public sealed interface ToHost {}
 
   /**

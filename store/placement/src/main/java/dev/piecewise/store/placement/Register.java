@@ -75,6 +75,13 @@ final class Register {
     put(new Chart(epoch, List.of(), List.of(group.inEpoch(epoch))));
   }
 
+  /** Takes a later chart, in which open requests may have ended. Their clients will ask anew. */
+  void restore(Chart later) {
+    put(later);
+    open().forEach(this::forget);
+    askers.clear();
+  }
+
   private void put(Chart change) {
     draft = draft.with(change);
     edits.addAll(Rows.of(change));
@@ -100,13 +107,11 @@ final class Register {
   void file(Placement.Ask ask, Optional<Integer> group, Optional<Outcome> outcome) {
     long serial = receipts.isEmpty() ? 0 : receipts.lastKey() + 1;
     if (receipts.size() >= mostReceipts) {
-      Receipt oldest =
+      forget(
           receipts.values().stream()
               .filter(it -> it.outcome().isPresent())
               .findFirst()
-              .orElseThrow();
-      receipts.remove(oldest.serial());
-      edits.add(new Disk.Delete(Rows.keyOf(oldest)));
+              .orElseThrow());
     }
     askers.put(ask.id(), ask.client());
     put(new Receipt(serial, ask.id(), ask.change(), group, outcome));
@@ -125,6 +130,11 @@ final class Register {
     receipts.put(receipt.serial(), receipt);
     edits.add(new Disk.Put(Rows.keyOf(receipt), receipt));
     answerIfEnded(receipt);
+  }
+
+  private void forget(Receipt receipt) {
+    receipts.remove(receipt.serial());
+    edits.add(new Disk.Delete(Rows.keyOf(receipt)));
   }
 
   private void answerIfEnded(Receipt receipt) {

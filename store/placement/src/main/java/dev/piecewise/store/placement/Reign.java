@@ -77,6 +77,19 @@ final class Reign {
     register.flush(context);
   }
 
+  /**
+   * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
+   * lost its end, because an operator vouched for a replica that lagged. Then it must not go on
+   * from the old chart, or hosts would erase the shards that have moved since.
+   */
+  void recall(Chart chart, Context context) {
+    if (chart.epoch() > register.draft().epoch()) {
+      context.mark("chart recalled");
+      register.restore(chart);
+      register.flush(context);
+    }
+  }
+
   /** The directory's own log has these members. */
   void moved(List<Integer> members, Context context) {
     foreman.directoryMoved(members, context);
