@@ -49,13 +49,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
   public static Survey of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     askAll(given, idsFrom(0, given), patience, reports);
-    Atlas atlas =
-        reports.values().stream()
-            .sorted(Comparator.comparing(NodeReport::epoch).reversed())
-            .map(report -> given.node(report.id()).client())
-            .flatMap(node -> ask(node, "CHART", Atlas.class, patience).stream())
-            .findFirst()
-            .orElseGet(() -> Atlas.founding(given));
+    Atlas atlas = latestAtlas(given, patience, reports);
     int known = given.nodes().size();
     ClusterConfig config =
         given.withNodes(
@@ -63,6 +57,27 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
                 .toList());
     askAll(config, idsFrom(known, config), patience, reports);
     return new Survey(config, atlas, reports);
+  }
+
+  /**
+   * A node may have died or lost its disk since it reported. It then counts as silent, or its
+   * report would make the shards of an older map look healthy.
+   */
+  private static Atlas latestAtlas(
+      ClusterConfig config, Duration patience, Map<Integer, NodeReport> reports) {
+    var newestFirst = Comparator.comparing(NodeReport::epoch).reversed();
+    for (NodeReport report : reports.values().stream().sorted(newestFirst).toList()) {
+      if (report.epoch() < 0) {
+        break;
+      }
+      Optional<Atlas> atlas =
+          ask(config.node(report.id()).client(), "CHART", Atlas.class, patience);
+      if (atlas.isPresent() && atlas.get().epoch() >= report.epoch()) {
+        return atlas.get();
+      }
+      reports.remove(report.id());
+    }
+    return Atlas.founding(config);
   }
 
   private static List<Integer> idsFrom(int first, ClusterConfig config) {
