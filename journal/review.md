@@ -49,3 +49,62 @@ The benchmark's test expects fewer transfers, because the warm-up now climbs.
 Exit codes, JSON, error sentences, limits, `TXN`, `UNTIL`, stale builds and a built tree without Maven were as described. The
 launcher did not work through a symbolic link, and now does. A watch on an absent key that is older than the retention time counts
 as touched, which [wire.md](../docs/wire.md) had not said.
+
+# A second review: resharding, the disk path and the checker's verdicts
+
+Someone who had written none of it read the code for splits and moves, the rewritten storage path, and what decides a check's
+verdict. Within the [promises](../docs/promises.md) they found no lost data, wrong answer or stall. They found one way to lose a
+whole shard just outside them, and two ways to pass wrongly. Each has a test that failed before its fix.
+
+## A directory that forgot could erase a healthy shard
+
+`--accept-risk` says that what the vouched replica lacks is lost. For the directory that was far too mild. On six real nodes we
+moved a shard to nodes 3, 4 and 5, erased nodes 0 and 1, and vouched for an older copy of node 2. The directory came back with the
+founding chart, and `status` looked healthy, since hosts ignore epochs that they have passed. After a drain and a move its epoch
+had overtaken theirs, with an entry that put the shard on its *old* nodes. Nodes 4 and 5 erased their replicas, and the shard never
+served again, though none of its own disks had been touched. The planner could have made the same changes unasked.
+
+The checker cannot find this, and there is no trace: the table's model never loses a commit, which is just what vouching allows.
+
+| Option | Judgement |
+|---|---|
+| Only document it | The operator accepts the loss of a few writes, not of a shard that had no part in the accident |
+| A leader that hears of a later epoch stops | Safe, but nothing could ever be moved or repaired again |
+| **A host that gets older news sends its whole chart, and the leader logs it** | Every host's chart was committed once. A leader that knows less is otherwise deposed, so its write comes to nothing |
+
+Open requests are dropped with it, since they may have ended in the lost entries, and their clients ask anew. The same steps now
+keep the shard (`PlacementTest`). **What remains:** a directory that logs changes of its own before any host with the later chart
+answers gives one epoch two meanings, and nothing notices. Its first announcement draws those answers, so the nodes should be running.
+
+## Two wrong passes
+
+- **`conform` stopped at the clock of the quietest running node.** A paused or cut-off node still holds its lock, so all that the
+  others did after it fell silent went unread, and the verdict was a pass for "what has been recorded so far". A node now cuts the
+  reading short only if a peer may have heard something of it that is not in its records (`RecordingTest`).
+- **Under `--time`, scouts reached an exhaustive check's goals for it.** They run beyond its bounds on messages. A check whose bounds
+  kept it from its goal was reported as exhausted, and that verdict is remembered for runs without `--time`, which would have failed
+  it. What scouts reach no longer counts (`AgendaTest`).
+
+## Seen on paper, and left
+
+- A build that ends between the start of `check` and its first look at the class files could have old classes' passes remembered
+  under the new hash. The window is the time that it takes to load the suites.
+- Under `--time`, an exhaustive search that gives up because too many model states explain a run is a sample, and passes. Its summary
+  says why. Without `--time` it is inconclusive.
+- A node counts as recovered by whatever chart it has, which may be another host's old one, and a child that is still receiving does
+  not count. So a damaged store may be deleted a little early. That matters only if a second disk of the group is damaged too.
+
+## What was read
+
+All of this was read once, and apart from the findings above, not run.
+
+| Read | Looked for |
+|---|---|
+| The participant, placement, replication, the table and the coordinator | Late orders, old and empty disks, erasure and founding, votes and undecided attempts across a split, large values across a split, a `TRYAGAIN` after an effect |
+| `Pending`, `RocksRows`, `Spiller`, `RocksStore`, `PackedChanges`, the shared log's writer and segments, the scrubber | Reads that miss a buffer, half a write after a crash, a sync that misses a write, a false report of damage |
+| `Lane`, `Cell`, `TurnDisk`, `DataFolder`, `Keeper`, the network | The order of syncs and of local messages, a name that is used again, a restart in the same process |
+| `refine/`, `memory/`, the scheduler of `--time`, recordings, and the log's and the shard's guides | Passes without evidence, stale verdicts, gaps |
+
+**Not read:** the models and monitors in `contracts/`, so nothing here says that they are strict enough; `world/`, `packed/`, `drift/`,
+`reach/` and `plant/`; the shrinker; conform's shelves and its guide for placement; the codec's shapes; the shared log's index;
+the connection's jobs; `audit/`, `fuzz/` and the benchmark.
