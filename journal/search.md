@@ -61,5 +61,27 @@ coordinator. All deep checks of replication are now held to its invariants. No s
 
 `--whole` has the same schedulers, the monitors of every layer, the invariants of Raft, of saved positions and of waiting, and made-up
 commands. It lacks the invariants that need a model or a driver to compare with. Its large cluster has 32 shards on 6 nodes, not 256: a
-step there already takes about 370 µs, and the clients' keys touch only three shards.
+step there already takes about 370 µs, and the clients' keys touch only three shards. It is no straw man: in two short trials the large cluster alone
+found `vote-of-an-earlier-term` and `decline-answered-before-it-is-recorded`, within 30 s on two or three threads. Their reports took so long that
+both trials were stopped before the replay, so there is no ratio yet.
 
+## What it finds
+
+One seed each, 60 s, and every find replayed in a new process. The machine gave these processes about two thirds of the cores that they asked for.
+
+| Bugs | Search | Found | Median |
+|---|---|---|---|
+| Every third bug that was planted for resharding, placement and the audit. The search was not tuned on them, but their authors' checks were | The whole plan, 8 threads | 13 of 13 | 22 s; 129 s of CPU |
+| The 34 of replication, table and coordinator, which it was tuned on | That component's checks, 2 threads, before the last changes | 26 of 34 | not taken |
+
+Neither row is the independent measure that the target asks for, the second is below its floor of 80%, and the goal of 5 s is far off:
+several seconds go to starting, and a check gets a hundredth of the rest. The eight misses were `learner-confirms-a-reign`,
+`majority-of-the-union`, `suspect-acknowledges` and `new-suspect-gets-no-entry`, which were found in other runs, and four that no run found:
+`vote-for-an-earlier-start`, `reply-of-an-earlier-term`, `suspect-cleared-before-its-entry-commits` and `two-lost-logs-elect`. No schedule
+by hand has yet shown that the first three of those break a promise.
+
+On clean code all 137 checks held in 200 s on 6 threads, with the lengthy ones, and 25 were exhausted. Thirty minutes on 32 cores, and the control
+at 100 times the CPU, have not been run.
+
+**Reports take time.** Against the clock a trace is shortened for 1.5 s, which leaves long ones long. It is then run three times under audit,
+whatever the clock says: for a violation in the large control the whole search took two and a half minutes, where 30 s were allowed.
