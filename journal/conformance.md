@@ -65,12 +65,35 @@ copy itself, but the copy plus what is applied up to the first confirmed reign.
 **Excerpts** come from a second pass, which pickles the model 200 entries before the violation with just the shelved values that
 those touch. Cutting entries out of the recording instead could have made a violation of its own.
 
+## What it costs
+
+`./piecewise bench-recording --nodes 6 --rate 20000 --accounts 300000 --warm-up 25s --time 12s`, with 256 shards on a quiet 32-core
+machine, at 7656848. Three runs of each kind, in turns; every audit and every check passed.
+
+| Records | Commits/s | CPU µs for a commit | Recording | Check, once stopped | Against the load's time |
+|---|---|---|---|---|---|
+| nothing | 19,300 | 866, 988, 1,048 | | | |
+| 10% | 19,400 | 883, 894, 940 | 320 MiB | 3.5 to 4.1 s | 6.5 to 7.6 times as fast |
+| all | 19,300 | 970, 1,039, 1,134 | 3.7 GiB | 17 to 20 s, about 1 million messages a second | 1.3 to 1.6 times as fast |
+
+**These runs cannot resolve the cost of a sample.** They spread by 10% either way, and the p99 was 2 to 12 s even with no recording,
+probably because the warm-up was too short. So they say nothing about waits. A profile of three nodes on a busy machine is more
+direct: the tap and its encoding were in 2.7% of the Java samples with a 10% sample (54 of 2,030), and in 12.9% with all (283 of
+2,195). That leaves out the kernel's writing.
+
+Checking everything keeps up with 25,000 to 31,000 commits a second, so **at 40,000 only a sample would keep up** (calculated, not
+run). It needs about half as much CPU as the cluster itself. An earlier try at 40,000 (fb9ad7d) overloaded the cluster with or without
+recording. Two of its three recorded runs hit our time limit, and the third was checked at 0.8 times the load's speed, in 26 µs of CPU
+for a message. Since then threads skip each other's records without copying them, and shards are dealt by their weight and not in
+turn: 16 to 19 µs, though on another load. Every thread still reads every record; a file for each shard would end that.
+
 ## What it has shown
 
 | Run | Result |
 |---|---|
 | 20 splits and moves of the hottest shard under `audit`, 10 with a kill | Passes: 28 models, 18.4 million messages |
 | 17 kills, pauses, and erased, older, torn and flipped disks | Passes: 5.5 million messages |
+| 13 cuts, slow links and disks, kills and pauses, over 17 splits and moves | Passes: 2.6 million messages |
 | Scans, watches, large values and ids kept for 4 s, from a cluster with data, through splits, a drain and a join | Passes |
 | `read-passes-a-prepared-write` | Fails at a shard. The ledger's audit passes |
 | `split-misses-the-middle` | Fails at placement |
