@@ -93,7 +93,7 @@ final class Churn {
     }
     Status status = operator.status();
     int slot = dice.oneIn(4) ? hottestSlot : dice.between(0, Cluster.SLOTS);
-    if (status.ownerOf(slot).state().equals("unavailable")) {
+    if (splits && status.ownerOf(slot).state().equals("unavailable")) {
       // The nodes that know of its latest split may be the ones that are down.
       return;
     }

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * Drops packets between the peers of one local cluster, with nftables. Local clusters share their
  * addresses, so each rule also names a port, and all are in a table of this cluster's own.
  */
-final class Firewall {
+public final class Firewall {
   static final String ALL = "";
 
   /** Linux pushes the end of every write, and never a bare acknowledgement. */
@@ -27,7 +27,7 @@ final class Firewall {
     table = "ip piecewise_" + ProcessHandle.current().pid() + "_" + peers.getFirst().getPort();
   }
 
-  static boolean isAvailable() {
+  public static boolean isAvailable() {
     try {
       Shell.run("nft", "--check", "add table ip piecewise_probe");
       return true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.faults.Event;
 import dev.piecewise.audit.faults.Fault;
+import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.cli.Exit;
@@ -11,6 +12,7 @@ import dev.piecewise.cli.Verb;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +28,28 @@ class PromisesTest {
 
   @Test
   void clientsSeeEveryPromiseKeptWhileNodesFail() throws Exception {
-    Verb audit = Verb.run("audit", "--seed", 1, "--time", "45s", "--out", dir, "--json");
+    Report report = audit();
+    assertThat(report.faults().stream().map(Event::kind))
+        .containsAll(
+            Arrays.stream(Fault.values())
+                .map(Fault::toString)
+                .filter(kind -> !report.unavailable().containsKey(kind))
+                .toList());
+    assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
+  }
+
+  /** Among four nodes, a disk is lost at the worst moment for only a shard or two. */
+  @Test
+  void andWhenEveryShardIsOnTheSameThreeNodes() throws Exception {
+    String faults =
+        "kill,kill-two,kill-all,pause,pause-all,stutter,erased-folder,older-folder"
+            + (Firewall.isAvailable() ? ",cut-off,cut-incoming,cut-outgoing,cut-one-link" : "");
+    audit("--nodes=3", "--faults=" + faults);
+  }
+
+  private Report audit(String... flags) throws Exception {
+    var words = Stream.of("audit", "--seed=1", "--time=45s", "--out=" + dir, "--json");
+    Verb audit = Verb.run(Stream.concat(words, Stream.of(flags)).toArray());
     assertThat(audit.out()).as(audit.err()).isNotEmpty();
     Report report = Json.read(audit.out(), Report.class);
     report.lines().forEach(System.out::println);
@@ -35,12 +58,6 @@ class PromisesTest {
     assertThat(audit.exitCode()).as("%s", report.gaps()).isEqualTo(Exit.HELD);
     assertThat(report.history().replies().get("TXN in doubt")).isGreaterThanOrEqualTo(10);
     assertThat(report.history().replies().get("EXEC in doubt")).isGreaterThanOrEqualTo(10);
-    assertThat(report.faults().stream().map(Event::kind))
-        .containsAll(
-            Arrays.stream(Fault.values())
-                .map(Fault::toString)
-                .filter(kind -> !report.unavailable().containsKey(kind))
-                .toList());
-    assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
+    return report;
   }
 }

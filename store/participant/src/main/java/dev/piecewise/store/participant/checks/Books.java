@@ -5,10 +5,13 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Stored;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -22,9 +25,43 @@ public final class Books {
 
   /** Fails if an attempt was applied on one shard and not on another, or twice. */
   static boolean moneyIsConserved(View view) {
-    return rows(view, Stored.Undecided.class).findAny().isPresent()
-        || rows(view, Stored.Bequest.class).findAny().isPresent()
-        || balances(cells(view)).sum() == balances(Workloads.OPENING.values().stream()).sum();
+    List<Object> values = new ArrayList<>();
+    view.all(TableModel.class).forEach(table -> values.addAll(holdings(table, view)));
+    Stream<Cell> cells = only(Stored.Data.class, values.stream()).map(Stored.Data::cell);
+    return values.stream().anyMatch(Stored.Undecided.class::isInstance)
+        || balances(cells).sum() == balances(Workloads.OPENING.values().stream()).sum();
+  }
+
+  /**
+   * The values that a table answers for. Slots that are on their way count with the parent until
+   * the child has them, as they will be then: the child's copy, and on it the last parcel.
+   */
+  private static List<Object> holdings(TableModel table, View view) {
+    if (!hasSlots(table)) {
+      return List.of();
+    }
+    Optional<Stored.Bequest> bequest = only(Stored.Bequest.class, values(table)).findAny();
+    if (bequest.isEmpty()) {
+      return values(table).toList();
+    }
+    ShardMap.Range gift =
+        only(Stored.Deed.class, values(table)).findAny().orElseThrow().gifts().getLast();
+    var holdings = new ArrayList<>();
+    for (Disk.Row row : table.committed().rows()) {
+      if (Participant.slotOf(row).stream().noneMatch(gift.slots()::contains)) {
+        holdings.add(row.value());
+      }
+    }
+    for (TableModel child : view.all(TableModel.class)) {
+      if (child.name().equals(gift.owner().name()) && !hasSlots(child)) {
+        child
+            .committed()
+            .after(bequest.get().changes())
+            .rows()
+            .forEach(it -> holdings.add(it.value()));
+      }
+    }
+    return holdings;
   }
 
   /** Fails if a large value is missing or left behind. */
@@ -97,14 +134,21 @@ public final class Books {
     return cells.mapToLong(cell -> Meaning.number(cell).orElseThrow());
   }
 
-  /** A child's rows count from when it has its slots, which is when it gets a census. */
   private static <T> Stream<T> rows(View view, Class<T> type) {
-    return view.all(TableModel.class).stream()
-        .map(table -> table.committed().rows())
-        .filter(rows -> rows.stream().anyMatch(row -> row.value() instanceof Stored.Census))
-        .flatMap(List::stream)
-        .map(Disk.Row::value)
-        .filter(type::isInstance)
-        .map(type::cast);
+    return only(
+        type, view.all(TableModel.class).stream().filter(Books::hasSlots).flatMap(Books::values));
+  }
+
+  /** A child gets a census with its slots. Until then its rows are an unfinished copy. */
+  private static boolean hasSlots(TableModel table) {
+    return values(table).anyMatch(Stored.Census.class::isInstance);
+  }
+
+  private static Stream<Object> values(TableModel table) {
+    return table.committed().rows().stream().map(Disk.Row::value);
+  }
+
+  private static <T> Stream<T> only(Class<T> type, Stream<Object> values) {
+    return values.filter(type::isInstance).map(type::cast);
   }
 }

@@ -135,9 +135,9 @@ final class DeepChecks {
   /** Few timers and mishaps again, so that attempts meet. */
   private static Check anything() {
     return Cluster.of(TIGHT, 2, 1)
-        .refinementBesideReal("participant.refines-shard.anything", Workloads.ANYTHING, HASTY)
+        .refinementBesideReal("participant.refines-shard.anything", Workloads.ANYTHING_LARGE, HASTY)
         .invariant("bodies match outlines", Books::bodiesMatchOutlines)
-        .reachesMark("waited for keys", "wounded a younger holder")
+        .reachesMark("waited for keys", "wounded a younger holder", "fetched a large value")
         .search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
   }
 

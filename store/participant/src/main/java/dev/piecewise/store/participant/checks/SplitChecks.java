@@ -53,6 +53,7 @@ final class SplitChecks {
         refinement("ids", Workloads.SPLIT_IDS).reachesMark("forgot votes"),
         refinement("surveys", Workloads.SPLIT_SURVEYS),
         orders(),
+        moves(),
         refinement("anything", Workloads.ANYTHING),
         progress());
   }
@@ -157,6 +158,16 @@ final class SplitChecks {
         .refinement("participant.split.orders", List.of(), ONCE)
         .reachesMark("called a split off", "finished a split")
         .search(Search.deep(STORMY, 200, 200));
+  }
+
+  /** Placement relies on what the model says of moves, also between splits that may be off. */
+  private static Check moves() {
+    return Cluster.of(PLAIN, 2)
+        .splitting(WAVERS, 2, Workloads.SECOND_CUT, Workloads.CUT)
+        .moving()
+        .refinement("participant.split.moves", Workloads.WRITE_AND_READ, THOROUGH)
+        .reachesMark("called a split off", "finished a split", "moved")
+        .search(Search.deep(STORMY, 60, 400));
   }
 
   private static Check largeValues() {

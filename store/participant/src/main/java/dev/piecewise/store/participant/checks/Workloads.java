@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the coordinators ask for. The first of two or three even shards is the one under test. */
 final class Workloads {
@@ -228,6 +229,13 @@ final class Workloads {
               List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)),
               ID,
               DEADLINE_MILLIS));
+
+  /** The same beside a large value, since hardly one made-up run in a thousand fetches one. */
+  static final List<Errand> ANYTHING_LARGE =
+      Stream.concat(
+              Stream.of(transact(0, 0, Part.of(new Op.Set(UNSET, Bytes.of("xx"))))),
+              ANYTHING.stream())
+          .toList();
 
   private Workloads() {}
 

@@ -20,6 +20,7 @@ import java.util.List;
 final class DamageChecks {
   private static final Crash[] RESTARTS = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
   private static final Bounds STORMY = Bounds.standard().crashes(4).damagedDisks(3).timers(40);
+  private static final Bounds TWO_LOSSES = STORMY.crashes(2).damagedDisks(2);
 
   /**
    * A node sets a damaged log aside and keeps its table. A founder's older disk never goes back so
@@ -44,12 +45,21 @@ final class DamageChecks {
         SLOW.progress("slow-client", RESTARTS)
             .reachesMark("entries refused", "lead left to a deputy")
             .search(deep(STORMY, 3_000)),
-        Group.ofThree(new Demand(3, 1, 1))
-            .promises("two-lost-logs")
-            .faults(Faults.lossy().crashing(EMPTY_DISK))
+        losingTwo("two-lost-logs")
             .damageOnlyWhen("no election or repair is half done", DamageChecks::isBetweenActs)
-            .reachesMark("too many logs lost")
-            .search(onceOneLags(Search.deep(STORMY.crashes(2).damagedDisks(2), 6_000, 200))));
+            .search(onceOneLags(Search.deep(TWO_LOSSES, 6_000, 200))),
+        // More than is promised: a long search may come on one of the guard's known misses.
+        losingTwo("two-lost-logs-at-any-time")
+            .damageOnlyWhen("no lost log has begun to fill again", DamageChecks::noneIsRefilling)
+            .search(deep(TWO_LOSSES, 6_000))
+            .onRequest());
+  }
+
+  private static Check losingTwo(String name) {
+    return Group.ofThree(new Demand(3, 1, 1))
+        .promises(name)
+        .faults(Faults.lossy().crashing(EMPTY_DISK))
+        .reachesMark("too many logs lost");
   }
 
   /** Only a commit that the third replica lacks can be lost, and random runs soon hand it over. */
@@ -75,8 +85,13 @@ final class DamageChecks {
     List<Integer> leaders =
         States.statuses(view).stream().map(ReplicaStatus::leader).distinct().toList();
     return view.inFlight() == 0
-        && !States.any(view, each -> !each.trusted() && !isBlank(each))
+        && noneIsRefilling(view)
         && (view.crashes() > 0 || (leaders.size() == 1 && leaders.getFirst() != Log.NOBODY));
+  }
+
+  private static boolean noneIsRefilling(View view) {
+    return (view.crashes() == 0 || view.inFlight() == 0)
+        && !States.any(view, each -> !each.trusted() && !isBlank(each));
   }
 
   private static boolean isBlank(ReplicaStatus replica) {

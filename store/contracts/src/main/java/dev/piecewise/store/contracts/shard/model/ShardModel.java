@@ -172,6 +172,9 @@ public final class ShardModel implements SharedModel<Object> {
         Ballot ballot = ask(member, prepare.attempt(), prepare.part().slot(), prepare.client());
         if (serves(member, prepare.part().slots(), prepare.client())) {
           Require.ofSender(ballot.agreesWith(prepare), "an attempt asks one thing of a shard");
+          Require.ofSender(
+              ballotsOn(prepare.attempt()).keySet().stream().filter(member::owns).count() == 1,
+              "an attempt has one part on a shard");
           ballot.prepare = prepare;
         }
       }

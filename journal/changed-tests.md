@@ -1,0 +1,42 @@
+# Changed tests
+
+A test that was wrong may only be replaced by one as strict. An independent review read the changes since f054481 to tests, checks, monitors,
+models and the audit's judgements, and the later edits to those that were new. Times are from a busy machine.
+
+## Looser, and put back
+
+None of these hid a bug: the system passed each as soon as it was restored.
+
+| What was lost | Now |
+|---|---|
+| *Money is conserved* was not judged while slots were on their way | It is. They count as the child's copy plus the last parcel. It holds in the 2.1 million states of `straddling` and `crashing`, and catches `undecided-attempts-stay-behind` |
+| The shard's model no longer required that *an attempt has one part on a shard*, since a lineage may have several | Required of each member of the lineage |
+| When `called-off` was made cheaper, no check was left in which a **move** had to refine the model | `participant.split.moves` is the old check, beside the new |
+| `refines-shard.anything` stopped demanding that a large value be fetched. With the demand, one seed needed 6,800 runs, so its invariant on large values had little to look at | The workload begins with a large value, and the demand is back |
+| `PromisesTest` went from three nodes to four. A disk that is lost at the worst moment then hits a shard or two, not all six | The old shape and its twelve faults run too. That took 129 s |
+| The audit stopped asking anything of an unavailable shard, though only a split can be planned wrongly from an old map | Moves are asked for again |
+| `two-lost-logs` was narrowed to quiet moments | The first form is `two-lost-logs-at-any-time`. It held in 78,000 runs, and today's search finds `two-lost-logs-elect` with it in 2 s. It runs on request, since it demands more than is promised. The manual, which promised too much, now names the misses |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| A change of members may wait if it would leave no majority | Such a change used to begin, stop the log, and excuse everything. Now only the change is excused, and the log must serve on |
+| `withStaleMaps` became `splitting` | A split before the first request is the old scene. Nobody has to bring the map now, and a coordinator that ignores routes fails `progress.ledger` |
+| `Books` ignores a child's unfinished copy | Those rows are nobody's yet |
+| `NeededReplicas` ignores an order for a split that is off, and its operator waits for a timer | *A split that is off stays off* is checked of the real shard. `child-dropped-after-the-order`, `split-ordered-before-the-child-runs` and `repeat-answered-from-the-draft` are each found in under 7 s |
+| The models of the log and the shard were rebuilt | Read step by step against the old: without a split or a retirement we saw no new output. `CommutingTest` holds the shortcut to the old definition |
+| Progress has a patience, and timers keep time | A run that finishes in time is also a way out, which was all that used to be asked. No older check's budget fell |
+| A write in doubt may excuse a decline | Only if nobody read the key afterwards, and a whole run reads every key |
+| `ContextTest` takes two messages in either order | They have two senders, whose order was never promised, and the checker tries both |
+| `FlippedBytesTest` demands 12 reports, where its draft demanded 60 | The demand follows the number of flips. It passes with `-Dflips=60` |
+| The audit has the old test's minimum counts | It allows 60 s for commits to resume, not 180 |
+| `NodeTest`, `LinkTest`, the scan of large values, and the tests of the gate and the connection | They follow a new format, signature or limit. The scan may now load 1 MiB, not 33 |
+
+## Still weaker
+
+- Deep refinement tracks every state of the model in one run of 16, not in all ([why](one-explanation.md)). Under `--time` it is one in 128,
+  and most runs test the invariants at every fifth step.
+- Three new things were dropped: the refinement of a split while ids expire, which did not finish; placement's search from *after two moves*;
+  and a fault that caught nothing. Several new checks had their runs cut, `store.resharding` from 40 to 12.
+- The audit takes `-EXPIRED` and `-ERR UNTIL` on trust whenever a transfer has a deadline and no outcome yet. It does not know the nodes' clocks.
