@@ -17,52 +17,66 @@ on, and slow disks on two servers. A loss of all four counts as one. Whoever has
 | Commit | Runs that passed | Their faults | Power losses | Of all replicas | Changes | Operations | Of them recorded | Runs that failed |
 |---|---|---|---|---|---|---|---|---|
 | 5887b8e | 36 | 2,843 | 80 | 40 | 3,126 | 79,586,360 | 67,989,796 | 4 |
+| 9bdab33 | 40 | 3,347 | 80 | 40 | 3,582 | 94,190,457 | 81,271,758 | 0 |
 
-Beside them, a fifth cluster ran **a build that does not sync** under the same power losses. It failed: its nodes found their logs
-damaged, and it did not heal (`UNAVAILABLE`). In the rehearsal below it also gave wrong answers.
+The second repeats the first, after the fix to `status` below. Its longest history had 5.8 million exchanges, and took 8 s to check.
 
-| Seed | Nodes | Faults at 5887b8e | Changes | Operations |
+Beside each, a fifth cluster ran **a build that does not sync** under the same power losses, and failed both times: its nodes found their
+logs damaged, and it stopped serving for good (`UNAVAILABLE`). In the rehearsal at 7b56043 it also gave wrong answers.
+
+**Twenty splits and moves of the hottest shard**, ten of them with a process killed half-way, under 1,000 ledger transfers a second and one
+crowd (the command is in [docs/audit.md](../docs/audit.md)). Both runs passed, with 510,431 and 574,193 operations. The stalls are the median
+and the worst of five, in milliseconds, and include the client's resend after 100 ms of silence. An earlier run, below, was far slower.
+
+| Commit | Split | Move | Split with a kill | Move with a kill |
 |---|---|---|---|---|
-| 1004 | 4 | 61 | 54 | 1,672,291 **failed** |
-| 1005 | 4 | 89 | 75 | 2,302,851 |
-| 1006 | 3 | 91 | 35 | 1,934,540 |
-| 1007 | 5 | 81 | 72 | 2,377,676 |
-| 1008 | 4 + 1 | 86 | 81 | 2,526,524 |
-| 1009 | 4, rare saves | 73 | 61 | 1,686,039 |
-| 1010 | 4 | 83 | 69 | 2,272,723 |
-| 1011 | 4 | 86 | 72 | 2,325,790 |
-| 1012 | 3 | 86 | 27 | 1,631,780 |
-| 1013 | 5 | 77 | 72 | 2,217,905 |
-| 1014 | 4 + 1 | 84 | 64 | 2,434,528 |
-| 1015 | 4, rare saves | 54 | 59 | 1,623,721 **failed** |
-| 1016 | 4 | 90 | 69 | 2,436,245 |
-| 1017 | 4 | 80 | 65 | 2,268,823 |
-| 1018 | 3 | 92 | 24 | 1,786,231 |
-| 1019 | 5 | 91 | 79 | 2,639,759 |
-| 1020 | 4 + 1 | 85 | 80 | 2,624,910 |
-| 1021 | 4, rare saves | 89 | 87 | 2,356,787 |
-| 1022 | 4 | 86 | 68 | 2,301,276 |
-| 1023 | 4 | 88 | 84 | 2,559,231 |
-| 1024 | 3 | 87 | 35 | 1,663,206 |
-| 1025 | 5 | 66 | 55 | 1,656,047 |
-| 1026 | 4 + 1 | 89 | 83 | 2,753,467 |
-| 1027 | 4, rare saves | 92 | 102 | 2,282,768 |
-| 1028 | 4 | 85 | 85 | 2,454,570 |
-| 1029 | 4 | 82 | 73 | 2,250,481 |
-| 1030 | 3 | 71 | 24 | 1,587,625 **failed** |
-| 1031 | 5 | 90 | 75 | 2,640,146 |
-| 1032 | 4 + 1 | 84 | 62 | 2,559,963 |
-| 1033 | 4, rare saves | 80 | 88 | 2,125,492 |
-| 1034 | 4 | 85 | 66 | 2,302,016 |
-| 1035 | 4 | 83 | 69 | 2,620,191 |
-| 1036 | 3 | 55 | 22 | 1,230,608 **failed** |
-| 1037 | 5 | 79 | 59 | 2,358,084 |
-| 1038 | 4 + 1 | 76 | 66 | 2,519,042 |
-| 1039 | 4, rare saves | 84 | 88 | 2,074,436 |
-| 300 | 4 machines | 36 | 226 | 1,890,010 |
-| 301 | 4 machines | 36 | 249 | 1,663,652 |
-| 302 | 4 machines | 36 | 188 | 1,436,908 |
-| 303 | 4 machines | 36 | 273 | 1,652,263 |
+| 5887b8e | 51, 56 | 90, 366 | 201, 315 | 222, 282 |
+| 9bdab33 | 38, 98 | 145, 371 | 198, 310 | 167, 264 |
+
+Every run of the two campaigns:
+
+| Seed | Nodes | Faults at 5887b8e | Changes | Operations | Faults at 9bdab33 | Changes | Operations |
+|---|---|---|---|---|---|---|---|
+| 1004 | 4 | 61 | 54 | 1,672,291 **failed** | 91 | 84 | 2,485,524 |
+| 1005 | 4 | 89 | 75 | 2,302,851 | 84 | 74 | 2,543,650 |
+| 1006 | 3 | 91 | 35 | 1,934,540 | 95 | 38 | 2,173,694 |
+| 1007 | 5 | 81 | 72 | 2,377,676 | 84 | 79 | 2,561,515 |
+| 1008 | 4 + 1 | 86 | 81 | 2,526,524 | 93 | 94 | 2,566,515 |
+| 1009 | 4, rare saves | 73 | 61 | 1,686,039 | 75 | 66 | 1,918,273 |
+| 1010 | 4 | 83 | 69 | 2,272,723 | 98 | 82 | 2,437,589 |
+| 1011 | 4 | 86 | 72 | 2,325,790 | 86 | 76 | 2,460,973 |
+| 1012 | 3 | 86 | 27 | 1,631,780 | 92 | 33 | 1,757,826 |
+| 1013 | 5 | 77 | 72 | 2,217,905 | 91 | 80 | 2,697,321 |
+| 1014 | 4 + 1 | 84 | 64 | 2,434,528 | 91 | 77 | 2,667,574 |
+| 1015 | 4, rare saves | 54 | 59 | 1,623,721 **failed** | 94 | 101 | 2,679,561 |
+| 1016 | 4 | 90 | 69 | 2,436,245 | 95 | 95 | 2,710,256 |
+| 1017 | 4 | 80 | 65 | 2,268,823 | 85 | 78 | 2,343,002 |
+| 1018 | 3 | 92 | 24 | 1,786,231 | 98 | 26 | 1,998,074 |
+| 1019 | 5 | 91 | 79 | 2,639,759 | 89 | 77 | 2,735,854 |
+| 1020 | 4 + 1 | 85 | 80 | 2,624,910 | 88 | 77 | 2,747,472 |
+| 1021 | 4, rare saves | 89 | 87 | 2,356,787 | 95 | 107 | 2,418,200 |
+| 1022 | 4 | 86 | 68 | 2,301,276 | 86 | 68 | 2,437,524 |
+| 1023 | 4 | 88 | 84 | 2,559,231 | 90 | 76 | 2,478,482 |
+| 1024 | 3 | 87 | 35 | 1,663,206 | 87 | 39 | 1,570,825 |
+| 1025 | 5 | 66 | 55 | 1,656,047 | 83 | 79 | 2,427,023 |
+| 1026 | 4 + 1 | 89 | 83 | 2,753,467 | 94 | 90 | 2,636,426 |
+| 1027 | 4, rare saves | 92 | 102 | 2,282,768 | 95 | 91 | 2,558,533 |
+| 1028 | 4 | 85 | 85 | 2,454,570 | 86 | 80 | 2,623,213 |
+| 1029 | 4 | 82 | 73 | 2,250,481 | 86 | 80 | 2,359,190 |
+| 1030 | 3 | 71 | 24 | 1,587,625 **failed** | 80 | 31 | 1,900,002 |
+| 1031 | 5 | 90 | 75 | 2,640,146 | 90 | 73 | 2,759,308 |
+| 1032 | 4 + 1 | 84 | 62 | 2,559,963 | 87 | 77 | 2,779,950 |
+| 1033 | 4, rare saves | 80 | 88 | 2,125,492 | 83 | 86 | 2,019,851 |
+| 1034 | 4 | 85 | 66 | 2,302,016 | 92 | 86 | 2,414,329 |
+| 1035 | 4 | 83 | 69 | 2,620,191 | 90 | 80 | 2,504,208 |
+| 1036 | 3 | 55 | 22 | 1,230,608 **failed** | 95 | 29 | 1,857,279 |
+| 1037 | 5 | 79 | 59 | 2,358,084 | 84 | 67 | 2,325,822 |
+| 1038 | 4 + 1 | 76 | 66 | 2,519,042 | 80 | 70 | 2,982,160 |
+| 1039 | 4, rare saves | 84 | 88 | 2,074,436 | 91 | 89 | 2,245,302 |
+| 300, 400 | 4 machines | 36 | 226 | 1,890,010 | 36 | 243 | 2,049,159 |
+| 301, 401 | 4 machines | 36 | 249 | 1,663,652 | 36 | 255 | 1,722,733 |
+| 302, 402 | 4 machines | 36 | 188 | 1,436,908 | 36 | 210 | 1,752,359 |
+| 303, 403 | 4 machines | 36 | 273 | 1,652,263 | 36 | 239 | 1,883,906 |
 
 ## Runs that failed, or should have passed and did not
 
@@ -79,7 +93,7 @@ damaged, and it did not heal (`UNAVAILABLE`). In the rehearsal below it also gav
 
 None of them lost data or gave a client a wrong answer.
 
-## Earlier runs that passed
+## Other runs that passed
 
 | Commit | Seeds | Faults asked for | Seconds | Faults | Changes | Operations |
 |---|---|---|---|---|---|---|
@@ -98,6 +112,9 @@ None of them lost data or gave a client a wrong answer.
 | b41c8ab | 63, 64, 65, 66, 67, 68, 69, 71 | All | 1,791 | 226 | 201 | 4,777,114 |
 | b41c8ab, busy machine | 1 | Full and failing disks, with Netty watching every buffer | 68 | 11 | 0 | 48,317 |
 | 1957395, busy machine | 1 | The same | 97 | 15 | 0 | 65,329 |
+| 1957395, busy machine | 1 | All, as `PromisesTest`. Its counts were not kept | | 27 | | |
+| 5887b8e | 70 | Flipped tables and failing syncs, with Netty watching | 417 | 54 | 0 | 896,494 |
+| 9bdab33 | 70, 70 | The same | 815 | 111 | 0 | 1,853,451 |
 
 ## Runs with planted bugs
 
@@ -113,3 +130,4 @@ None of them lost data or gave a client a wrong answer.
 | fefe91a | `deposed-leader-answers-reads` | 3 `pause`; 3 of the special fault; 3 `cut-off` | `CYCLE`; `CYCLE`; **missed** |
 | 659bad5 | 36 bugs written for the checker | See [audit.md](audit.md#how-much-it-misses) | 11 caught, **25 missed** |
 | b41c8ab | `new-keys-are-not-counted`, `scan-runs-past-the-split` | 12 `split` each | **Missed** |
+| 5887b8e, 9bdab33, and once as `PlantedBugsTest` | The five of [promises.md](../docs/promises.md) | Up to 8 of one kind each | All caught, all three times |

@@ -15,7 +15,7 @@ unless they say otherwise.
 
 A crowd moves to a new round after 200,000 exchanges. Each round goes to a file as it happens, and is checked by itself, on as many
 threads as memory allows. All rounds are read back at the very end, so early writes must survive late faults. The verdict always comes
-from the files, so checking again is the same code as checking.
+from the files, so checking again is the same code as checking. A history of 5.8 million exchanges takes 8 s, in a 6 GiB heap.
 
 ## Disk faults without a switch in the node
 
@@ -76,3 +76,5 @@ the end for two of the misses, `new-keys-are-not-counted` and `scan-runs-past-th
   belongs to the one in which it began.
 - **That a decline needs a write that was seen.** That holds once everything has been read back. In a run that was cut short, a write in doubt
   had landed unseen, and the checker accused the store. Such a write now excuses a decline until a later read shows that it never landed.
+- **That a stale map was the audit's own mistake.** After one refused split I taught the audit not to plan while a shard was unavailable. The
+  campaign then failed four times in the same way: `status` itself could show the founding map as healthy.
