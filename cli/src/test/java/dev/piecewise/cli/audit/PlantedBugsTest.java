@@ -22,7 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The audit convicts a cluster with a bug against each of the four promises, on what its clients
  * saw. Whether a fault draws a bug out is a matter of chance, so each gets several.
  */
-@EnabledIfSystemProperty(named = "audit.planted", matches = "true", disabledReason = "takes 5 minutes")
+@EnabledIfSystemProperty(
+    named = "audit.planted",
+    matches = "true",
+    disabledReason = "takes 5 minutes")
 class PlantedBugsTest {
   @TempDir Path dir;
 
