@@ -52,7 +52,18 @@ is left is from the climb to the peak, in steps of 4 s, on three nodes with four
 
 So in the first seconds at 1.8 times capacity the gate kept 41% and 55% of the peak, against 22% and 6%. That is short of the 70% aimed for.
 Answers that take over a second are not counted. Afterwards the open window got its bound, and shards stopped being blamed for a slowness
-that they all share, which had caused 38% of refusals in a busy run. **The final design has not been measured on a quiet machine.**
+that they all share, which had caused 38% of refusals in a busy run.
+
+**The final design** (677aac6) had three runs: three nodes and 16 shards on four cores, 200,000 accounts, clients that accept a refusal, and a 20 s surge. A checker used eight
+other cores for the first minute. Every audit passed, and no node took over 950 MiB.
+
+| Peak found | Offered | Kept | Refusals took, p50 / p99 | Back to normal |
+|---|---|---|---|---|
+| 7,790 | 24,112 | 87% | 119 / 565 ms | within 1 s |
+| 9,160 | 28,299 | 82% | 126 / 652 ms | within 1 s |
+| 13,686 | 42,358 | **58%** | 98 / 504 ms | within 1 s |
+
+The rate served was steady, at 6,800 to 7,900 a second. The peak was not, so the two passes may owe something to a peak that was found too low.
 
 Other traffic, on 256 shards in 12 processes, at about 7,500 commits a second (40% of the peak) for 5 s. Every audit passed and nothing was
 refused. The run of `stock` was cut off. Waits in ms, p50 / p99:

@@ -85,3 +85,5 @@ at 100 times the CPU, have not been run.
 
 **Reports take time.** Against the clock a trace is shortened for 1.5 s, which leaves long ones long. It is then run three times under audit,
 whatever the clock says: for a violation in the large control the whole search took two and a half minutes, where 30 s were allowed.
+
+**Later, on a quiet machine** (677aac6), `check --all --time 60s --threads 8` on eight cores passed 132 of 132 checks with each of three seeds.
