@@ -51,3 +51,66 @@ sabotaged from outside, in a copy of the tree. Both failed at the first try.
 
 **Not shown.** No bug was planted in the store itself. So it is known that a wrong answer is noticed, but not how often these faults would
 draw one out of, say, a leader that reads without confirming its reign, or a replica that trusts an old disk.
+
+## A second look, with splits and moves
+
+Someone who had written neither the store nor the audit listed the promises afresh, ran the audit on fresh seeds, and checked it with a
+client of their own. All ran on one busy machine. The last commit was 8888b05. **No run of the unchanged store showed a violation.**
+
+| `audit` at | Seed | Nodes | Seconds | Kinds of fault | Faults | Splits and moves behind them | Operations | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 8839743 | 696598273 | 4 + 1 | 261 | 26 | 36 | 39 | 552,585 | pass |
+| 677aac6 | 913371489 | 3, two crowds | 184 | 24 | 29 | 7 | 498,573 | pass |
+| 8888b05 | 670844300 | 4 + 1 | 315 | 26 | 43 | 49 | 713,726 | pass |
+
+### A separate client
+
+It shares nothing with the audit, and was thrown away. Five nodes were killed (one, two, all, or one for longer than `--repair-after`) and
+paused, while the shards of its keys were split and moved and a node was drained. It aimed at what the audit does not see:
+
+- **Exact balances.** Each transfer also adds 1 to its sender's counter, and a sender has one under way. So the counters in a snapshot say
+  which transfers it holds, and every balance must be exactly theirs. The audit has only bounds. The counters also show a stale read.
+- **Ids.** Each goes through up to three nodes at once, and again much later. Two marker keys count how often it took effect. Other ids
+  are raced for by two different transactions. With a short retention, a late resend must get the outcome or `-EXPIRED`.
+- **Refusals.** Some `TXN`s, `MULTI`s and `MSET`s (of up to 100 KB a value) are never resent, and must leave no trace after `-TRYAGAIN`.
+- Only a killed node may close a connection, and a `SCAN` must find every key that nobody touches.
+
+| Store at | Seed | Retention | Faults | Splits and moves done | Exchanges | Transfers committed | Ids sent to several nodes | Only ever refused | `-EXPIRED` | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 8839743 | 30100 | 1 h | 6 | 6 | | | | | | **broke off**, not judged |
+| 8839743 | 30100 | 1 h | 10 | 12 | 104,971 | 14,745 | 11,684 | 1,010 | 0 | pass |
+| 8839743 | 1364 | 15 s | 10 | 12 | 95,031 | 11,658 | 9,748 | 1,989 | 1,256 | pass |
+| 8888b05 | 14239 | 20 s | 13 | 6 | 142,174 | 14,042 | 11,649 | 2,175 | 1,530 | pass |
+
+The first run's script started five nodes at once. `start` takes the folder's lock and refused four, so they stayed down, and the record was
+not saved. The second has the same seed, and starts them in turn. In the three whole runs, seven more splits and moves exited with 1 and two
+drains outlasted their 20 s; nodes were being killed meanwhile, and the reasons were not kept. Each cluster was whole within 3 s of the end.
+
+To see that it can fail, it ran for 45 s, with six pauses, on stores with a planted bug:
+
+| Planted | Reported |
+|---|---|
+| `silence-counts-as-no` | Half transactions, ids applied twice, lost commits, wrong balances, torn `MSET`s |
+| `deposed-leader-answers-reads` | **Nothing.** Its readers waited for each reply, so they sent nothing new to a paused node |
+| The same, with readers added that never wait | One stale read. Only the run at 8888b05 above had these readers |
+
+### Traces
+
+Each bug was found by `plant NAME check --time 60s --threads 4 --no-diagnosis` at the first try, and its trace replayed in two fresh JVMs.
+Both ended in the reported violation, and printed the same bytes. Without the bug, each replay diverged and exited with 0.
+
+| At | Planted | Found by | As |
+|---|---|---|---|
+| 8839743 | `ids-stay-behind` | `participant.split.progress` | A monitor |
+| 8839743 | `withdrawn-means-failed` | `coordinator.refines.doubt` | A refinement |
+| 8839743 | `suspect-votes` | `replication.progress.slow-client` | An assertion |
+| 8839743 | `host-erases-on-any-chart` | `placement.progress` | A monitor |
+| 8888b05 | `old-owner-still-reads` | `participant.split.anything` | A refinement |
+
+None was a violation of progress or a hang, so those kinds of trace were not tried.
+
+### What the list of promises lacked
+
+Every check and test that [promises.md](../docs/promises.md) named exists. It had no rows for overload, for hostile clients and peers, or for
+repair and joining, which are covered by tests and not by the audit. It said that every report has a trace, but *never reaches* has none.
+It cited a control as if the plan ran it, and did not say that the audit takes `-EXPIRED` on trust. All of that is corrected.
