@@ -74,6 +74,13 @@ Deep refinement first ran with three clients of three open requests each. More t
 one run, and 10 runs took 172 s. With one request a client, 1,000 runs take 4 s. Every write left in doubt stays pending in
 the model for good, which is faithful and exponential. The busy workload (15 open requests) is therefore checked by monitors only.
 
+## A small read blamed for large ones
+
+A test of real processes failed once: a pipelined `GET` of 1 MiB was answered "too large". Pipelined reads run as one transaction, which may read 8 MiB. The coordinator added up
+the bytes in the order that votes *arrived*, and blamed the read at which they passed the limit. If that was the batch's first, the connection took the failure for that command's own.
+It dated from the first version. Lengths now add up in the order of the operations. The checks could not see it, since the limit is a constant far above their values. They still
+cannot: a unit test holds it, and the limit should become a setting that they can make tiny.
+
 ## What the checks do not cover
 
 - In the shard's model every replica serves, so it tests that wrong advice does no harm, not that a new leader is found. That is

@@ -34,8 +34,8 @@ final class Ballot implements Round {
   private int readBytes;
   private long resultBytes;
 
-  /** Null unless the values read are too many to keep. */
-  private Vote.Declined tooLarge;
+  /** The values read are too many to keep, so each yes has only the lengths of its results. */
+  private boolean tooLarge;
 
   Ballot(Attempt attempt, Age age, Split split, boolean writes, Ref<Shard.Reply> self) {
     this.attempt = attempt;
@@ -77,7 +77,7 @@ final class Ballot implements Round {
     if (votes.get(part) != null) {
       return Optional.empty();
     }
-    votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(part, yes) : vote);
+    votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(yes) : vote);
     resultBytes += votes.get(part).resultBytes();
     if (vote instanceof Vote.No) {
       announce(false, routes, context);
@@ -88,23 +88,46 @@ final class Ballot implements Round {
     }
     announce(votes.stream().allMatch(Vote.Yes.class::isInstance), routes, context);
     return Optional.of(
-        new Shard.Voted(attempt, slot, tooLarge == null ? split.join(votes) : tooLarge));
+        new Shard.Voted(attempt, slot, tooLarge ? firstFailure() : split.join(votes)));
   }
 
   /**
    * Each shard limits what its own part reads; this limits the sum, by dropping the results beyond
    * it. An attempt that writes cannot be treated so, since its yes votes commit it.
    */
-  private Vote withinLimit(int part, Vote.Yes yes) {
-    for (int index = 0; index < yes.results().size() && tooLarge == null; index++) {
-      if (yes.results().get(index) instanceof Result.Value(Optional<Bytes> value)) {
-        readBytes += value.orElse(Bytes.EMPTY).length();
-        if (readBytes > Meaning.MAX_READ_BYTES) {
-          tooLarge = new Vote.Declined(split.indexOf(part, index), Failure.TOO_LONG);
-        }
+  private Vote withinLimit(Vote.Yes yes) {
+    if (!tooLarge) {
+      readBytes += yes.results().stream().mapToInt(Ballot::lengthOf).sum();
+      if (readBytes > Meaning.MAX_READ_BYTES) {
+        tooLarge = true;
+        votes.replaceAll(vote -> vote instanceof Vote.Yes earlier ? lengthsOf(earlier) : vote);
       }
     }
-    return tooLarge == null ? yes : new Vote.Yes(List.of());
+    return tooLarge ? lengthsOf(yes) : yes;
+  }
+
+  /** Lengths add up in the order of the operations, whatever the order in which the votes came. */
+  private Vote firstFailure() {
+    Vote joined = split.join(votes);
+    if (!(joined instanceof Vote.Yes(List<Result> lengths))) {
+      return joined;
+    }
+    int index = -1;
+    for (long bytes = 0; bytes <= Meaning.MAX_READ_BYTES; ) {
+      bytes += ((Result.Count) lengths.get(++index)).number();
+    }
+    return new Vote.Declined(index, Failure.TOO_LONG);
+  }
+
+  private static Vote lengthsOf(Vote.Yes yes) {
+    return new Vote.Yes(
+        yes.results().stream().<Result>map(result -> new Result.Count(lengthOf(result))).toList());
+  }
+
+  private static int lengthOf(Result result) {
+    return result instanceof Result.Value(Optional<Bytes> value)
+        ? value.orElse(Bytes.EMPTY).length()
+        : 0;
   }
 
   /** Once, and without waiting: a shard that misses the decision asks the other shards. */

@@ -9,7 +9,6 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * A transaction cut into one part for each shard.
@@ -47,15 +46,6 @@ record Split(List<Part> parts, List<Integer> slots, List<Integer> partOfOp) {
       parts.add(new Part(parts.isEmpty() ? commit.claim() : Optional.empty(), share));
     }
     return new Split(List.copyOf(parts), List.copyOf(slots), List.copyOf(partOfOp));
-  }
-
-  /** Where a part's operation stands in the whole transaction. */
-  int indexOf(int part, int indexInPart) {
-    return IntStream.range(0, partOfOp.size())
-        .filter(index -> partOfOp.get(index) == part)
-        .skip(indexInPart)
-        .findFirst()
-        .orElseThrow();
   }
 
   /**

@@ -157,6 +157,18 @@ class CoordinatorTest {
     assertThat(rig.answers).containsExactly(new Answer.Declined(8, Failure.TOO_LONG));
   }
 
+  /** Or a pipelined read that is small enough would be failed for the size of those behind it. */
+  @Test
+  void theReadThatPassesTheLimitIsBlamedWhicheverShardAnswersLast() {
+    Result large = new Result.Value(Optional.of(Bytes.wrap(new byte[1 << 20])));
+    var ops = new ArrayList<Op>(List.of(new Op.Get(ON_FIRST)));
+    ops.addAll(Collections.nCopies(8, new Op.Get(ON_SECOND)));
+    rig.ask(new Command.Run(ops));
+    vote(1, new Vote.Yes(Collections.nCopies(8, large)));
+    vote(0, new Vote.Yes(List.of(large)));
+    assertThat(rig.answers).containsExactly(new Answer.Declined(8, Failure.TOO_LONG));
+  }
+
   @Test
   void aScanAmongDeletedKeysAsksForLargerPagesAndSoonGivesACursor() {
     rig.ask(new Command.Scan(0, 10));
