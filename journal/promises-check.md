@@ -114,3 +114,9 @@ None was a violation of progress or a hang, so those kinds of trace were not tri
 Every check and test that [promises.md](../docs/promises.md) named exists. It had no rows for overload, for hostile clients and peers, or for
 repair and joining, which are covered by tests and not by the audit. It said that every report has a trace, but *never reaches* has none.
 It cited a control as if the plan ran it, and did not say that the audit takes `-EXPIRED` on trust. All of that is corrected.
+
+### Repeated after the last fix
+
+At f562d63, `audit --time 200s --churn` ran once, on the fresh seed 19394 and 4 + 1 nodes: 29 faults of all 26 kinds in 217 s, 29 splits and moves
+behind them, 463,934 operations. **It passed.** The fix itself, to which read is blamed for passing 8 MiB, rests on its unit test, which fails
+on the code before it; no existing test was changed.
