@@ -140,6 +140,8 @@ class PlacementTest {
         assertAllRead(cluster, 1);
       } finally {
         joined.destroyForcibly().waitFor();
+        // The test cluster stops only the nodes that it began with.
+        cluster.run("down");
       }
     }
   }
