@@ -42,20 +42,20 @@ The steps were not timed one by one on a quiet machine; [speed.md](speed.md) has
 ## The price
 
 A read that misses the page cache now holds up its whole event loop, where it held up only a storage thread. That is right while the hot data fits in memory, and has not been
-measured where it does not. The runtime still offers storage threads. Copies go in chunks of 128 KiB instead of 512, since cutting one holds up the loop too.
+measured where it does not. The runtime still offers storage threads, which the store no longer uses; the old design is the parent of 11af734. Copies go in chunks of 128 KiB instead of 512, since cutting one holds up the loop too.
 
 ## The compiler
 
 Runs kept falling behind at about 30 s, which is when votes are first forgotten and tables first saved. The compiler's share of a core jumped just then, from 25% to 86% in one run.
-It had compiled the branches that were never taken as traps, and the first rare message threw away the largest compiled methods. A first failover would do the same.
+My reading, which no log of the compiler confirmed, is that untaken branches had been compiled as traps, and the first rare message threw away the largest compiled methods. A first failover would do the same.
 
-| Three clusters side by side, closed loop | Commits/s a node, after 20 s | The compiler, at a first backlog |
+| Single runs, busy machine | Commits/s a node after 20 s, closed loop, side by side | The compiler at a first backlog, in other runs |
 |---|---|---|
 | Default | 2,280 to 2,510 | 44% and 86% of a core |
 | `PerMethodTrapLimit=0` | 1,980 to 2,360 | 7% |
 | That, and less inlining | 1,980 to 2,280 | 2%; and warm about 10 s sooner |
 
-Nodes run with the last. It gives up about a tenth of the peak, partly because the JVM then allocates lambdas and decoded records by a call. Profiles recorded ahead of time, from a run with faults,
+Nodes run with the last, though runs with it still fell behind at about 30 s. It gives up about a tenth of the peak, partly because the JVM then allocates lambdas and decoded records by a call. Profiles recorded ahead of time, from a run with faults,
 might give both; they were not tried. And this was not the only cause of falling behind: see [resends.md](resends.md).
 
 ## The collector
@@ -70,4 +70,5 @@ might give both; they were not tried. And this was not the only cause of falling
 | ZGC | not logged | | 917 µs |
 
 Requests still waited over 100 ms under Shenandoah, so pauses were not what made them wait, as I had been sure. Nodes keep G1 with those two settings. Pretouching is left out, since it delays a restart.
+So **the table does not show what nodes run**. Without pretouching, six runs at other loads had longest pauses of 56, 27, 23, 81, 30 and 53 ms, the last three on a host that was short of CPU.
 What did turn up, by reading Netty: an event loop runs all its tasks, and the tasks that those add, before it looks at its sockets. A lane that always had more to do did not read from its clients.

@@ -32,7 +32,7 @@ The simulation of [hot-keys.md](hot-keys.md) assumed a round of 4.7 ms. With slo
 | 19 ms | 16,000 | 166, 24 | 61, 12 | 82, 40 | 118, 22 | |
 
 The p99 is four to nine rounds, so the round has to stay under about 8 ms. I expected patient reads to help most; alone they hardly do. The two rules together look best here, where a wound is free.
-On a cluster it is up to six messages, and that was not measured, so the rules are unchanged.
+On a cluster it is up to six messages, and that was not measured, so the rules are unchanged. These variants were tried on a throw-away copy, and no commit has them.
 
 Versions would spare the adds their wait, but are not enough for strict serializability. If a read includes a pending add and leaves out a later one that has been acknowledged, a third transaction can
 begin after the later one and precede the earlier, on another key. Something has to hold the later add back, be it only its answer.

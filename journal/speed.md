@@ -27,6 +27,9 @@ accounts; default settings. Each version used its own load generator. Every audi
 
 The host was short of CPU during the old version's first run, so that one says little.
 
+**A loss at 12,000 is not ruled out.** The first version once held that for 15 s, with a p99 of 60 to 199 ms, after two minutes of load. On the way here, before the gate, all six runs at 12,000
+fell seconds behind, after 35 to 40 s of warming up. The final code was not run at that rate.
+
 ## What limits it
 
 From single exploratory runs on such machines.
@@ -36,7 +39,7 @@ From single exploratory runs on such machines.
 2. **Hot keys turn a round into four to nine** ([resends.md](resends.md)). So at Zipf 0.99 waits pass 100 ms while the event loops are half idle. Every run that offered 14,000 or
    16,000 fell behind, and all but one were still behind at their end. With uniform keys, one run held 24,000 with a p99 of 69 ms.
 3. **Past 100 ms clients resend**, and resend 5 ms after each refusal. That reached 400,000 refusals a second ([overload.md](overload.md)).
-4. **CPU comes next.** The nodes use 18 to 22 cores at any of these rates, because threads that are not full take small turns. Three nodes with 16 shards, confined to four cores, peaked at 7,800 to 13,700 a second, for 420 to 540 µs a commit
+4. **CPU comes next.** The nodes use 17 to 22 cores at any of these rates, because threads that are not full take small turns. Three nodes with 16 shards, confined to four cores, peaked at 7,800 to 13,700 a second, for 420 to 540 µs a commit
    (200,000 accounts; [overload.md](overload.md)). So the code is cheap enough once its batches are full, and spreading a load thinly over threads, sockets and logs is what costs.
 
 One event loop a node fell behind at 20,000 uniform transfers a second in every run; two did not, so three processors now get two. Pacing of 0, 0.4 and 1 ms could not be told apart, since all three
