@@ -26,6 +26,7 @@
     <module>examples</module>
     <module>cli</module>
     <module>fuzz</module>
+    <module>mutants</module>
   </modules>
 
   <properties>

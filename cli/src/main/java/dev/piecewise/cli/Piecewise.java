@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       ReplayCommand.class,
       BugsCommand.class,
       PlantCommand.class,
+      MutantsCommand.class,
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,
