@@ -103,7 +103,7 @@ public final class Mutants implements Callable<Integer> {
   private boolean run(List<Mutant> drawn) throws InterruptedException, ExecutionException {
     Runtime machine = Runtime.getRuntime();
     int jobs = Math.max(1, machine.availableProcessors() / threads);
-    ordeal = new Ordeal(time, threads, seed, machine.maxMemory() / jobs >> 20 << 20);
+    ordeal = new Ordeal(time, threads, seed, machine.maxMemory() / jobs);
     var tasks = new ArrayList<Callable<Boolean>>();
     if (!noControl) {
       drawn.stream()

@@ -76,7 +76,7 @@ record Ordeal(Duration time, int threads, long seed, long heapBytes) {
     java.command()
         .addAll(
             java.command().indexOf(Piecewise.class.getName()),
-            List.of("-Xmx" + heapBytes, "-XX:ActiveProcessorCount=" + threads));
+            List.of("-Xmx" + (heapBytes >> 20) + "m", "-XX:ActiveProcessorCount=" + threads));
     Process child =
         java.redirectOutput(folder.resolve(verb.getFirst() + ".out").toFile())
             .redirectError(folder.resolve(verb.getFirst() + ".log").toFile())

@@ -108,12 +108,12 @@ final class Population {
   }
 
   /** Writes the mutant's class, with a {@link Probe}, where a class path that has it will look. */
-  void write(Mutant mutant, Path folder) throws IOException {
+  Path write(Mutant mutant, Path folder) throws IOException {
     MutationDetails details = mutant.details();
     Path file = folder.resolve(details.getClassName().asInternalName() + ".class");
     Files.createDirectories(file.getParent());
     byte[] mutated = mutater.getMutation(details.getId()).getBytes();
-    Files.write(file, Probing.insert(original(details.getClassName()), mutated, details));
+    return Files.write(file, Probing.insert(original(details.getClassName()), mutated, details));
   }
 
   private byte[] original(ClassName name) {
