@@ -237,6 +237,13 @@
   </build>
 
   <profiles>
+    <!-- The comparison with Apache Ignite, which nothing else needs. -->
+    <profile>
+      <id>ignite</id>
+      <modules>
+        <module>benchmarks/ignite</module>
+      </modules>
+    </profile>
     <!-- Format and warnings fail the build. -Dquick skips both, for the launcher's own rebuilds. -->
     <profile>
       <id>strict</id>

@@ -54,6 +54,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       AddCommand.class,
       BenchCommand.class,
+      BenchIgniteCommand.class,
       AuditCommand.class,
       ConformCommand.class,
       BenchRecordingCommand.class,
@@ -66,7 +67,12 @@ public final class Piecewise {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Piecewise())
+    return commandLine(new Piecewise());
+  }
+
+  /** Any command, with the flags and the exit codes that all verbs share. */
+  public static CommandLine commandLine(Object command) {
+    return new CommandLine(command)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Durations::parse)

@@ -12,7 +12,7 @@ import java.util.SortedMap;
  *
  * @param others the waits of each kind of request that ran beside the ledger
  */
-record BenchReport(
+public record BenchReport(
     Setting setting,
     double committedPerSecond,
     boolean withinLimits,
@@ -23,7 +23,7 @@ record BenchReport(
     Verdict audit)
     implements Report {
   /** What was run. */
-  record Setting(
+  public record Setting(
       int nodes,
       int shards,
       int accounts,

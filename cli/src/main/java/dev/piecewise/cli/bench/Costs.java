@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
  *     each was needless
  * @param nodesMissed nodes that were down or restarted, whose costs are unknown and left out
  */
-record Costs(
+public record Costs(
     double cpuMicrosPerCommit,
     double writtenBytesPerCommit,
     long residentBytes,

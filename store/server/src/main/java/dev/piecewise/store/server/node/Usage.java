@@ -12,16 +12,20 @@ import java.time.Duration;
  */
 public record Usage(long cpuMillis, long residentBytes, long peakResidentBytes, long writtenBytes) {
   static Usage now() {
-    return new Usage(
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
-        1024 * field("status", "VmRSS:"),
-        1024 * field("status", "VmHWM:"),
-        field("io", "write_bytes:"));
+    return of(ProcessHandle.current());
   }
 
-  private static long field(String file, String label) {
+  public static Usage of(ProcessHandle process) {
+    return new Usage(
+        process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        1024 * field(process, "status", "VmRSS:"),
+        1024 * field(process, "status", "VmHWM:"),
+        field(process, "io", "write_bytes:"));
+  }
+
+  private static long field(ProcessHandle process, String file, String label) {
     try {
-      return Files.readAllLines(Path.of("/proc/self", file)).stream()
+      return Files.readAllLines(Path.of("/proc/" + process.pid(), file)).stream()
           .filter(line -> line.startsWith(label))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();

@@ -1,0 +1,118 @@
+package dev.piecewise.ignite;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.Folders;
+import dev.piecewise.store.server.node.Usage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The processes of one run, and their folder. Ctrl-C leaves neither behind. */
+final class Members implements AutoCloseable {
+  private static final Duration TIME_TO_START = Duration.ofMinutes(3);
+
+  private static final List<String> JAVA_OPTIONS =
+      List.of(
+          "-Xms4g",
+          "-Xmx4g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+DisableExplicitGC",
+          "-XX:+PerfDisableSharedMem",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Djava.net.preferIPv4Stack=true",
+          "-DIGNITE_UPDATE_NOTIFIER=false",
+          "-DIGNITE_NO_ASCII=true");
+
+  /** The parts of the JDK that Ignite reaches into. */
+  private static final List<String> OPENED =
+      List.of(
+          "java.base/jdk.internal.access",
+          "java.base/jdk.internal.misc",
+          "java.base/sun.nio.ch",
+          "java.base/java.io",
+          "java.base/java.nio",
+          "java.base/java.net",
+          "java.base/java.util",
+          "java.base/java.util.concurrent",
+          "java.base/java.util.concurrent.locks",
+          "java.base/java.util.concurrent.atomic",
+          "java.base/java.lang",
+          "java.base/java.lang.invoke",
+          "java.base/java.time",
+          "java.management/com.sun.jmx.mbeanserver",
+          "jdk.management/com.sun.management.internal");
+
+  private final Path folder;
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+
+  Members(Path parent) throws IOException {
+    folder = Files.createTempDirectory(Files.createDirectories(parent), "ignite-").toAbsolutePath();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  static Path readyFile(Path folder, int process) {
+    return folder.resolve(process + ".ready");
+  }
+
+  void start(Settings settings, List<String> arguments) throws IOException, InterruptedException {
+    for (int count : new int[] {settings.nodes, settings.processes()}) {
+      while (processes.size() < count) {
+        processes.add(spawn(processes.size(), settings, arguments));
+      }
+      for (int process = 0; process < count; process++) {
+        awaitReady(process);
+      }
+    }
+  }
+
+  private Process spawn(int process, Settings settings, List<String> arguments) throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JAVA_OPTIONS);
+    OPENED.forEach(part -> command.add("--add-opens=" + part + "=ALL-UNNAMED"));
+    command.addAll(settings.javaOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Member.class.getName()));
+    command.addAll(List.of(Integer.toString(process), folder.toString()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log(process).toFile())
+        .start();
+  }
+
+  private void awaitReady(int process) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(TIME_TO_START);
+    while (!Files.exists(readyFile(folder, process))) {
+      if (!processes.get(process).isAlive() || Instant.now().isAfter(deadline)) {
+        System.err.print(Files.readString(log(process)));
+        throw new Exit(Exit.FAILED, "process " + process + " did not start.");
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  List<Usage> usage() {
+    return processes.stream().map(process -> Usage.of(process.toHandle())).toList();
+  }
+
+  private Path log(int process) {
+    return folder.resolve(process + ".log");
+  }
+
+  @Override
+  public synchronized void close() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    try {
+      Folders.erase(folder);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.piecewise.ignite;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/** What can be tuned. The defaults are the best that journal/ignite.md found. */
+final class Settings {
+  static final String HOST = "127.0.0.1";
+
+  /** Where the application's code runs. */
+  enum Client {
+    /** In the servers' own processes, which saves a hop. */
+    EMBEDDED,
+    THICK,
+    THIN
+  }
+
+  enum Locking {
+    /** Locks the keys in one order, and reads them under the locks. */
+    PESSIMISTIC,
+    /** Serializable, and tried again after a conflict. */
+    OPTIMISTIC,
+    /** Pessimistic, with the balances changed where they lie, by entry processors. */
+    PROCESSORS
+  }
+
+  @Option(names = "--nodes", description = "Server processes.")
+  int nodes = 3;
+
+  @Option(names = "--partitions", description = "Each has a primary and two backups.")
+  int partitions = 256;
+
+  @Option(names = "--client", description = "One of ${COMPLETION-CANDIDATES}.")
+  Client client = Client.EMBEDDED;
+
+  @Option(names = "--doors", description = "Processes that take requests.")
+  int doors = 3;
+
+  @Option(names = "--threads", description = "Transactions in progress at each door.")
+  int threads = 32;
+
+  @Option(names = "--batch", description = "The most transfers that share a transaction.")
+  int batch = 1;
+
+  @Option(names = "--locking", description = "One of ${COMPLETION-CANDIDATES}.")
+  Locking locking = Locking.PESSIMISTIC;
+
+  @Option(names = "--colocate", description = "Runs a transfer at its busier account's primary.")
+  boolean colocate;
+
+  @Option(names = "--stripes", description = "Each server's threads for cache messages and syncs.")
+  int stripes = 32;
+
+  @Option(names = "--checkpoint", description = "Time between checkpoints.", defaultValue = "180s")
+  Duration checkpoint;
+
+  @Option(names = "--segment", description = "MiB in a segment of the WAL.")
+  int segmentMebibytes = 64;
+
+  @Option(names = "--no-archive", description = "Leaves full segments where they are.")
+  boolean noArchive;
+
+  @Option(names = "--async-files", description = "Ignite's default, in place of plain channels.")
+  boolean asyncFiles;
+
+  @Option(names = "--group-nanos", description = "How long a sync waits for company.")
+  long groupNanos = 1_000;
+
+  @Option(names = "--sync-delay", description = "Added to each sync.", defaultValue = "0ms")
+  Duration syncDelay;
+
+  @Option(names = "--java", description = "An option for the JVMs, in place of G1.")
+  List<String> javaOptions = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
+
+  @Option(names = "--port", description = "The first of 400 ports.")
+  int port = 25_000;
+
+  /** The servers come first, and then any clients. */
+  int processes() {
+    return client == Client.EMBEDDED ? nodes : nodes + doors;
+  }
+
+  boolean hasDoor(int process) {
+    return process >= processes() - doors;
+  }
+
+  List<InetSocketAddress> doorAddresses() {
+    return IntStream.range(0, processes()).filter(this::hasDoor).mapToObj(this::door).toList();
+  }
+
+  InetSocketAddress door(int process) {
+    return new InetSocketAddress(InetAddress.ofLiteral(HOST), port + process);
+  }
+
+  int discoveryPort(int process) {
+    return port + 100 + process;
+  }
+
+  int communicationPort(int process) {
+    return port + 200 + process;
+  }
+
+  int thinPort(int process) {
+    return port + 300 + process;
+  }
+}
