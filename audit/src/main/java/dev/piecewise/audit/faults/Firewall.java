@@ -3,6 +3,7 @@ package dev.piecewise.audit.faults;
 import dev.piecewise.audit.operator.Shell;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -22,7 +23,7 @@ public final class Firewall {
   private final String table;
   private volatile boolean used;
 
-  Firewall(List<InetSocketAddress> peers) {
+  public Firewall(List<InetSocketAddress> peers) {
     this.peers = List.copyOf(peers);
     table = "ip piecewise_" + ProcessHandle.current().pid() + "_" + peers.getFirst().getPort();
   }
@@ -46,7 +47,30 @@ public final class Firewall {
 
   /** Loses some of what one node sends to another, whichever of them dialled. */
   void drop(int from, int to, String which) throws IOException {
+    add(rules(from, to, which));
+  }
+
+  /** Loses all that a node sends to its peers and they to it, from one moment on. */
+  public void cutOff(int node) throws IOException {
+    var rules = new ArrayList<String>();
+    for (int other = 0; other < peers.size(); other++) {
+      if (other != node) {
+        rules.addAll(rules(node, other, ALL));
+        rules.addAll(rules(other, node, ALL));
+      }
+    }
+    add(rules);
+  }
+
+  private void add(List<String> rules) throws IOException {
     used = true;
+    nft(
+        "add table " + table,
+        "add chain " + table + " cuts { type filter hook input priority 0; }",
+        String.join("; ", rules));
+  }
+
+  private List<String> rules(int from, int to, String which) {
     InetSocketAddress sender = peers.get(from);
     InetSocketAddress receiver = peers.get(to);
     String rule =
@@ -55,15 +79,13 @@ public final class Firewall {
                 table,
                 sender.getAddress().getHostAddress(),
                 receiver.getAddress().getHostAddress());
-    nft(
-        "add table " + table,
-        "add chain " + table + " cuts { type filter hook input priority 0; }",
+    return List.of(
         rule + " tcp dport " + receiver.getPort() + " " + which + " counter drop",
         rule + " tcp sport " + sender.getPort() + " " + which + " counter drop");
   }
 
   /** Ends all cuts, and returns how many packets they dropped. */
-  synchronized long heal() throws IOException {
+  public synchronized long heal() throws IOException {
     if (!used) {
       return 0;
     }

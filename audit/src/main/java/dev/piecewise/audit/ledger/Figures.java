@@ -1,5 +1,6 @@
 package dev.piecewise.audit.ledger;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param windows all requests, by the 10-second window in which they were due
  * @param refusals for each TRYAGAIN, the time since its request was sent
  * @param timeline the same run, second by second
+ * @param ticks the same in finer steps
  */
 public record Figures(
     double seconds,
@@ -27,7 +29,8 @@ public record Figures(
     Spread worstOfHottest,
     List<Spread> windows,
     Spread refusals,
-    List<Second> timeline) {
+    List<Second> timeline,
+    @JsonIgnore List<Tick> ticks) {
   public static final double P99_LIMIT_MS = 50;
   public static final double P999_LIMIT_MS = 250;
   private static final int PERCENT_OF_WINDOWS = 95;

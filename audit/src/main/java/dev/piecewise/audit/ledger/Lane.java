@@ -33,7 +33,8 @@ final class Lane implements Pipeline.Listener<Try> {
   /** Arrivals beyond this many open requests are dropped, and count likewise. */
   private static final int MOST_OPEN = 100_000;
 
-  private static final long NAP_NANOS = 150_000;
+  /** Waking costs more than a request does. The time that a nap adds counts as waiting. */
+  private static final long NAP_NANOS = 500_000;
 
   private final Script script;
   private final Outcomes outcomes;

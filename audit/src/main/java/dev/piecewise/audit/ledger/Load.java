@@ -55,6 +55,14 @@ public final class Load implements AutoCloseable {
     Thread.sleep(Duration.ofNanos(measuredFromNanos - System.nanoTime()));
   }
 
+  /** Returns as the next {@link Tick} begins, with its number. */
+  public int awaitTick() throws InterruptedException {
+    long spanNanos = Tick.SPAN.toNanos();
+    long next = Math.max(0, Math.ceilDiv(System.nanoTime() - measuredFromNanos, spanNanos));
+    Thread.sleep(Duration.ofNanos(measuredFromNanos + next * spanNanos - System.nanoTime()));
+    return Math.toIntExact(next);
+  }
+
   /** Returns when the time is over, and each request has been answered or given up. */
   public Figures await() throws IOException, InterruptedException {
     var total = new Waits(measuredFromNanos);

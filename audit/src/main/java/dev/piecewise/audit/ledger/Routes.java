@@ -20,10 +20,18 @@ final class Routes implements Closeable {
   private static final int TRANSFERS_IN_A_PIPELINE = 256;
   private static final int READERS_PER_CONNECTION = 4;
 
+  /** How often every connection is seen to, for those that are broken or were full. */
+  private static final long SWEEP_NANOS = 10_000_000;
+
   private final Selector selector = Selector.open();
   private final Pipeline.Listener<Try> listener;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Pipeline<Try>> pipelines = new ArrayList<>();
+
+  /** Those that were given a command in this round. */
+  private final List<Pipeline<Try>> loaded = new ArrayList<>();
+
+  private long sweptNanos = System.nanoTime() - SWEEP_NANOS;
   private int turn;
 
   Routes(List<InetSocketAddress> addresses, Traffic traffic, Pipeline.Listener<Try> listener)
@@ -64,9 +72,12 @@ final class Routes implements Closeable {
 
   /** Writes what was sent, and passes on the replies that have come. */
   void exchange(long nowNanos) throws IOException {
-    for (Pipeline<Try> pipeline : pipelines) {
+    boolean sweeps = nowNanos - sweptNanos >= SWEEP_NANOS;
+    sweptNanos = sweeps ? nowNanos : sweptNanos;
+    for (Pipeline<Try> pipeline : sweeps ? pipelines : loaded) {
       pipeline.flush(nowNanos);
     }
+    loaded.clear();
     selector.selectNow(key -> ((Pipeline<?>) key.attachment()).onReady(key));
   }
 
@@ -110,6 +121,7 @@ final class Routes implements Closeable {
         return false;
       }
       best.send(request.command, attempt);
+      loaded.add(best);
       request.lastNode = index;
       if (owed++ == 0) {
         quietSinceNanos = attempt.sentNanos();

@@ -1,58 +1,85 @@
 package dev.piecewise.audit.ledger;
 
 import dev.piecewise.audit.ledger.Figures.Second;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.IntCountsHistogram;
 
-/** What one lane saw in each second. Those of several lanes add up. */
+/** What one lane saw in each equal span of time. Those of several lanes add up. */
 final class Timeline {
-  private static final long SECOND_NANOS = 1_000_000_000;
   private static final long LONGEST_MICROS = 60_000_000;
 
   private final long fromNanos;
+  private final long spanNanos;
+  private final int digits;
   private final List<Tally> tallies = new ArrayList<>();
 
-  /** Takes what comes before the first second. */
-  private final Tally warmUp = new Tally();
+  /** Takes what comes before the first span. */
+  private final Tally warmUp;
 
-  private static final class Tally {
-    final IntCountsHistogram waits = new IntCountsHistogram(LONGEST_MICROS, 2);
+  private final class Tally {
+    final IntCountsHistogram waits = new IntCountsHistogram(LONGEST_MICROS, digits);
     long committed;
     long refusals;
     long lost;
+    long slow;
+    double longestMs;
+    double longestEndedMs;
 
     void add(Tally other) {
       waits.add(other.waits);
       committed += other.committed;
       refusals += other.refusals;
       lost += other.lost;
+      slow += other.slow;
+      longestMs = Math.max(longestMs, other.longestMs);
+      longestEndedMs = Math.max(longestEndedMs, other.longestEndedMs);
     }
 
     Second second() {
       return new Second(committed, refusals, lost, millisAt(50), millisAt(99));
     }
 
+    Tick tick(double at) {
+      long requests = waits.getTotalCount() + lost;
+      return new Tick(
+          at, committed, requests, slow, millisAt(50), millisAt(99), longestMs, longestEndedMs);
+    }
+
     private double millisAt(double percentile) {
-      return waits.getValueAtPercentile(percentile) / 1e3;
+      return Math.min(longestMs, waits.getValueAtPercentile(percentile) / 1e3);
     }
   }
 
-  Timeline(long fromNanos) {
+  /** Percentiles are right to so many digits, and are rounded up. */
+  Timeline(long fromNanos, Duration span, int digits) {
     this.fromNanos = fromNanos;
+    this.spanNanos = span.toNanos();
+    this.digits = digits;
+    warmUp = new Tally();
   }
 
   void record(Request request, Answer answer, long nowNanos) {
     Tally due = at(request.intendedNanos);
+    Tally ended = at(nowNanos);
+    long micros = (nowNanos - request.intendedNanos) / 1_000;
+    double millis = answer.isLost() ? Double.POSITIVE_INFINITY : micros / 1e3;
     if (answer.isLost()) {
       due.lost++;
     } else {
-      due.waits.recordValue(Math.min(LONGEST_MICROS, (nowNanos - request.intendedNanos) / 1_000));
+      due.waits.recordValue(Math.min(LONGEST_MICROS, micros));
+    }
+    if (millis > Figures.P99_LIMIT_MS) {
+      due.slow++;
     }
     if (answer == Answer.COMMITTED) {
-      at(nowNanos).committed++;
+      ended.committed++;
     }
+    due.longestMs = Math.max(due.longestMs, millis);
+    ended.longestEndedMs = Math.max(ended.longestEndedMs, millis);
   }
 
   void countRefusal(long nowNanos) {
@@ -60,25 +87,31 @@ final class Timeline {
   }
 
   void add(Timeline other) {
-    for (int second = 0; second < other.tallies.size(); second++) {
-      tally(second).add(other.tallies.get(second));
+    for (int index = 0; index < other.tallies.size(); index++) {
+      tally(index).add(other.tallies.get(index));
     }
   }
 
-  /** The whole seconds up to a time. */
   List<Second> seconds(long untilNanos) {
-    int count = (int) ((untilNanos - fromNanos) / SECOND_NANOS);
-    return IntStream.range(0, count).mapToObj(second -> tally(second).second()).toList();
+    return wholeSpans(untilNanos, index -> tally(index).second());
+  }
+
+  List<Tick> ticks(long untilNanos) {
+    return wholeSpans(untilNanos, index -> tally(index).tick(index * (double) spanNanos / 1e9));
+  }
+
+  private <T> List<T> wholeSpans(long untilNanos, IntFunction<T> view) {
+    return IntStream.range(0, (int) ((untilNanos - fromNanos) / spanNanos)).mapToObj(view).toList();
   }
 
   private Tally at(long nanos) {
-    return nanos < fromNanos ? warmUp : tally((int) ((nanos - fromNanos) / SECOND_NANOS));
+    return nanos < fromNanos ? warmUp : tally((int) ((nanos - fromNanos) / spanNanos));
   }
 
-  private Tally tally(int second) {
-    while (tallies.size() <= second) {
+  private Tally tally(int index) {
+    while (tallies.size() <= index) {
       tallies.add(new Tally());
     }
-    return tallies.get(second);
+    return tallies.get(index);
   }
 }

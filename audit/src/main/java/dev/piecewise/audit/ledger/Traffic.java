@@ -52,6 +52,10 @@ public record Traffic(
     return elapsedNanos >= rampNanos ? 1 : Math.max(FIRST_SHARE, (double) elapsedNanos / rampNanos);
   }
 
+  public Traffic lasting(Duration time) {
+    return new Traffic(transfersPerSecond, warmUp, time, lanes, connections, habits);
+  }
+
   /** Goes on until it is stopped. */
   public static Traffic endless(int transfersPerSecond, Duration warmUp) {
     int lanes = Math.ceilDiv(transfersPerSecond, 8_000);

@@ -1,6 +1,7 @@
 package dev.piecewise.audit.ledger;
 
 import dev.piecewise.audit.ledger.Figures.Spread;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Waits {
   private final List<Histogram> windows = new ArrayList<>();
   private final Histogram refusals = histogram();
   private final Timeline timeline;
+  private final Timeline ticks;
   private final long[] answers = new long[Answer.values().length];
   private long resends;
 
@@ -35,12 +37,14 @@ final class Waits {
   Waits(long fromNanos, Load.Onlooker onlooker) {
     this.fromNanos = fromNanos;
     this.onlooker = onlooker;
-    this.timeline = new Timeline(fromNanos);
+    this.timeline = new Timeline(fromNanos, Duration.ofSeconds(1), 2);
+    this.ticks = new Timeline(fromNanos, Tick.SPAN, 1);
   }
 
   void record(Request request, Answer answer, long nowNanos) {
     onlooker.finished(request.intendedNanos, nowNanos, !answer.isLost());
     timeline.record(request, answer, nowNanos);
+    ticks.record(request, answer, nowNanos);
     if (request.intendedNanos < fromNanos) {
       return;
     }
@@ -75,6 +79,7 @@ final class Waits {
     reads.add(other.reads);
     refusals.add(other.refusals);
     timeline.add(other.timeline);
+    ticks.add(other.ticks);
     hottest.add(other.hottest);
     for (int rank = 0; rank < byRank.size(); rank++) {
       byRank.get(rank).add(other.byRank.get(rank));
@@ -104,7 +109,8 @@ final class Waits {
         byRank.stream().map(Waits::spread).max(Comparator.comparing(Spread::p99Ms)).orElseThrow(),
         windows.stream().map(Waits::spread).toList(),
         spread(refusals),
-        timeline.seconds(untilNanos));
+        timeline.seconds(untilNanos),
+        ticks.ticks(untilNanos));
   }
 
   private Histogram window(int index) {

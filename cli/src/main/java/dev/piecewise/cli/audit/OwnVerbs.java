@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The verbs of this very build. A JVM takes too long to start for each look at the status. */
-final class OwnVerbs implements Verbs {
+public final class OwnVerbs implements Verbs {
   @Override
   public Outcome run(List<String> words) {
     var out = new StringWriter();

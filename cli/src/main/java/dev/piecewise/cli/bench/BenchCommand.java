@@ -5,6 +5,7 @@ import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.LocalCluster;
 import dev.piecewise.cli.cluster.ScratchCluster;
 import dev.piecewise.cli.cluster.ShapeOptions;
 import dev.piecewise.cli.cluster.Status.Health;
@@ -15,7 +16,9 @@ import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
@@ -37,8 +40,13 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Transfers offered each second.")
-  private int rate = 5_000;
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "N",
+      defaultValue = "5000",
+      description = "Transfers offered each second. Several are offered in turn, each for --time.")
+  private List<Integer> rates;
 
   @Option(
       names = "--time",
@@ -97,14 +105,20 @@ public final class BenchCommand implements Callable<Integer> {
               + " normal. Yielding clients accept a refusal; stubborn ones resend 5 ms later.")
   private Surge.Clients overload;
 
+  @Option(names = "--timeline", description = "Shows each second; with --json, each tenth too.")
+  private boolean timeline;
+
   @Option(names = "--json", description = "Prints one JSON document.")
   private boolean json;
 
+  @Mixin private DrillOptions drill;
   @Mixin private TargetOptions target;
   @Mixin private ShapeOptions shape;
 
   @Override
   public Integer call() throws Exception {
+    requireOneKindOfRun();
+    int rate = rates.getFirst();
     Habits habits = Twist.habits(twists);
     int lanes = Run.lanesFor(rate, habits);
     Traffic traffic =
@@ -114,24 +128,45 @@ public final class BenchCommand implements Callable<Integer> {
       if (!shape.isBlank()) {
         throw new Exit(Exit.BAD_INPUT, "a running cluster is as it is: give its flags to up.");
       }
-      report = run(target.config(), traffic);
+      report = run(target.config(), target.local(), traffic);
     } else {
       try (var scratch = new ScratchCluster("bench")) {
         progress("Starting a cluster for this run...");
-        report = run(scratch.up(shape.orElse(12, 256)).config(), traffic);
+        if (drill.blows.contains(Blow.KILL_COORDINATOR)) {
+          shape.wantCoordinator();
+        }
+        LocalCluster cluster = scratch.up(shape.orElse(12, 256));
+        report = run(cluster.config(), Optional.of(cluster), traffic);
       }
     }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(report));
     } else {
+      if (timeline) {
+        report.printTimeline(out);
+      }
       report.print(out);
     }
     return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
 
-  private Report run(ClusterConfig config, Traffic traffic)
+  private void requireOneKindOfRun() {
+    boolean faults = !drill.blows.isEmpty();
+    if (Collections.frequency(List.of(faults, rates.size() > 1, overload != null), true) > 1) {
+      throw new Exit(Exit.BAD_INPUT, "give one of --fault, --overload and several rates.");
+    } else if (Collections.min(rates) < 1 || drill.times < 1) {
+      throw new Exit(Exit.BAD_INPUT, "rates and --faults must be above zero.");
+    } else if (faults && (target.isGiven() && target.local().isEmpty())) {
+      throw new Exit(Exit.BAD_INPUT, "--fault needs a cluster on this machine.");
+    } else if (faults && !Twist.sidelines(twists).isEmpty()) {
+      throw new Exit(Exit.BAD_INPUT, "--fault runs the ledger with nothing beside it.");
+    }
+  }
+
+  private Report run(ClusterConfig config, Optional<LocalCluster> local, Traffic traffic)
       throws IOException, InterruptedException {
+    int rate = rates.getFirst();
     long chosenSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
     Survey survey = Survey.of(config);
     long unavailable = survey.status().count(Health.UNAVAILABLE);
@@ -162,9 +197,16 @@ public final class BenchCommand implements Callable<Integer> {
     if (overload != null) {
       return new Surge(run, traffic).offer(overload);
     }
+    if (rates.size() > 1) {
+      return LadderReport.climb(run, traffic, rates);
+    }
+    if (!drill.blows.isEmpty()) {
+      return run.undergo(
+          new Drill(local.orElseThrow(), drill, ledger.hottestKey(), this::progress), traffic);
+    }
     Run.Measured measured = run.measure(traffic);
     progress("Auditing...");
-    return new BenchReport(setting, measured, ledger.audit());
+    return new BenchReport(setting, measured, timeline, ledger.audit());
   }
 
   private void progress(String line) {

@@ -2,6 +2,7 @@ package dev.piecewise.cli.bench;
 
 import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Figures.Spread;
+import dev.piecewise.audit.ledger.Tick;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
 import java.util.List;
@@ -20,6 +21,7 @@ public record BenchReport(
     Figures figures,
     SortedMap<String, Spread> others,
     Costs costs,
+    List<Tick> ticks,
     Verdict audit)
     implements Report {
   /** What was run. */
@@ -41,7 +43,7 @@ public record BenchReport(
     }
   }
 
-  BenchReport(Setting setting, Run.Measured measured, Verdict audit) {
+  BenchReport(Setting setting, Run.Measured measured, boolean withTicks, Verdict audit) {
     this(
         setting,
         measured.figures().committedPerSecond(),
@@ -50,7 +52,13 @@ public record BenchReport(
         measured.figures(),
         measured.others(),
         measured.costs(),
+        withTicks ? measured.figures().ticks() : List.of(),
         audit);
+  }
+
+  @Override
+  public void printTimeline(PrintWriter out) {
+    Strip.print(figures, out);
   }
 
   @Override

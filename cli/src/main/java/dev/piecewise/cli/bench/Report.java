@@ -7,4 +7,7 @@ interface Report {
   boolean auditPassed();
 
   void print(PrintWriter out);
+
+  /** Nothing, for a report that has one of its own. */
+  default void printTimeline(PrintWriter out) {}
 }

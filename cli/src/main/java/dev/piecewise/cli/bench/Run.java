@@ -11,6 +11,7 @@ import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ record Run(
     Set<Sideline> sidelines,
     BenchReport.Setting setting,
     Consumer<String> progress) {
-  private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 10_000;
+  private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 20_000;
 
   /** How long a node may take to report its costs. */
   private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
@@ -44,10 +45,26 @@ record Run(
       SideLoad beside = ledger.offerBeside(traffic, sidelines);
       load.awaitWarmUp();
       Survey before = Survey.of(config, OVERLOADED_NODE);
+      Duration cpuBefore = ownCpu();
       Figures figures = load.await();
+      Duration cpu = ownCpu().minus(cpuBefore);
       Survey after = Survey.of(config, OVERLOADED_NODE);
       return new Measured(
-          figures, beside.await(), Costs.between(before, after, figures.committed()));
+          figures, beside.await(), Costs.between(before, after, cpu, figures.committed()));
     }
+  }
+
+  StallReport undergo(Drill drill, Traffic traffic) throws IOException, InterruptedException {
+    try (Load load = ledger.offer(traffic.lasting(Duration.ofDays(1)))) {
+      load.awaitWarmUp();
+      List<Drill.Episode> episodes = drill.run(load);
+      Figures figures = load.stop();
+      progress.accept("Auditing...");
+      return new StallReport(setting, episodes, figures, ledger.audit());
+    }
+  }
+
+  private static Duration ownCpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 }

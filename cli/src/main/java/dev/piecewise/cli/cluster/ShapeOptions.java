@@ -40,6 +40,11 @@ public final class ShapeOptions {
     return this;
   }
 
+  /** Gives it a node without shards, unless a flag says otherwise. */
+  public void wantCoordinator() {
+    coordinators = requireNonNullElse(coordinators, 1);
+  }
+
   /** Whether no flag changes anything. */
   public boolean isBlank() {
     return nodes == null

@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The flags that name a cluster to talk to, local or not. */
@@ -25,6 +26,11 @@ public final class TargetOptions extends FolderOption {
       throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
     }
     return Survey.configAt(Exit.onBadInput(() -> Address.parse(connect)));
+  }
+
+  /** Empty unless it is on this machine. */
+  public Optional<LocalCluster> local() {
+    return connect == null ? Optional.of(LocalCluster.in(folder())) : Optional.empty();
   }
 
   Status status() {

@@ -102,6 +102,15 @@ class DemoAndBenchTest {
       assertThat(Verb.run("bench", "--connect", node, brief, "--reuse").succeeds().out())
           .contains("The audit passed");
 
+      JsonNode ladder = cluster.run("bench", brief, "--rate=600", "--json").succeeds().json();
+      assertThat(ladder.at("/steps/1/committed_per_second").asDouble()).isPositive();
+
+      String[] fault = {"--fault=pause", "--faults=1", "--away=1s", "--rest=1s"};
+      JsonNode stall = cluster.run("bench", brief, fault, "--json").succeeds().json();
+      assertThat(stall.at("/stalls/0/stall_ms").asDouble())
+          .as("some client waits until it gives up on the paused node")
+          .isGreaterThanOrEqualTo(100);
+
       String everything = "--traffic=one-key,moving,hot-reads,bursts,wide,watch,large,stock";
       JsonNode mixed = cluster.run("bench", brief, everything, "--json").succeeds().json();
       assertThat(mixed.get("audit_passed").asBoolean()).isTrue();

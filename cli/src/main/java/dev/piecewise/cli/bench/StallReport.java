@@ -1,0 +1,133 @@
+package dev.piecewise.cli.bench;
+
+import dev.piecewise.audit.ledger.Aftermath;
+import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.Tick;
+import dev.piecewise.audit.ledger.Verdict;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** The result of {@code bench --fault}. */
+record StallReport(
+    BenchReport.Setting setting,
+    double committedPerSecond,
+    boolean auditPassed,
+    List<Stall> stalls,
+    Figures figures,
+    List<Tick> ticks,
+    Verdict audit)
+    implements Report {
+  private static final double RECOVERY_LIMIT_MS = 2_000;
+
+  /**
+   * What one fault cost. Its times are in seconds since the warm-up: see {@link Drill.Episode}.
+   *
+   * @param stallMs the longest wait from the fault until the next, the victim's return included
+   * @param beforeReturnMs the same until the victim was let back, or the change was done
+   * @param stays whether the p99, once it had recovered, was within its limit in every second
+   */
+  record Stall(
+      Blow fault,
+      int node,
+      int shard,
+      double at,
+      double backAt,
+      double settledAt,
+      double until,
+      double stallMs,
+      double beforeReturnMs,
+      double recoveredMs,
+      boolean stays,
+      int laterSeconds,
+      int laterSecondsOverLimit,
+      long needlessLeaderChanges) {
+    static Stall of(Drill.Episode episode, List<Tick> ticks) {
+      Aftermath after = Aftermath.of(ticks.subList(episode.struck(), episode.until()));
+      return new Stall(
+          episode.blow(),
+          episode.node(),
+          episode.shard(),
+          secondsOf(episode.struck()),
+          secondsOf(episode.back()),
+          secondsOf(episode.settled()),
+          secondsOf(episode.until()),
+          after.stallMs(),
+          Tick.longestMs(ticks.subList(episode.struck(), episode.back())),
+          after.recoveredMs(),
+          Double.isFinite(after.recoveredMs()) && after.laterSecondsOverLimit() == 0,
+          after.laterSeconds(),
+          after.laterSecondsOverLimit(),
+          episode.needlessLeaderChanges());
+    }
+
+    private static double secondsOf(int ticks) {
+      return (double) ticks / Tick.PER_SECOND;
+    }
+  }
+
+  StallReport(
+      BenchReport.Setting setting, List<Drill.Episode> episodes, Figures figures, Verdict audit) {
+    this(
+        setting,
+        figures.committedPerSecond(),
+        audit.passed(),
+        episodes.stream().map(episode -> Stall.of(episode, figures.ticks())).toList(),
+        figures,
+        figures.ticks(),
+        audit);
+  }
+
+  @Override
+  public void printTimeline(PrintWriter out) {
+    Strip.print(figures, out);
+    stalls.forEach(
+        it ->
+            out.printf(
+                "%s at %.1f s, node %d: back at %.1f, settled at %.1f.%n",
+                it.fault, it.at, it.node, it.backAt, it.settledAt));
+  }
+
+  @Override
+  public void print(PrintWriter out) {
+    setting.print(out);
+    out.printf(
+        "%,.0f committed transfers/s for %.0f s; p50 %.1f ms, p99 %.1f ms; %,d unanswered.%n",
+        committedPerSecond,
+        figures.seconds(),
+        figures.all().p50Ms(),
+        figures.all().p99Ms(),
+        figures.unanswered());
+    for (Blow blow : stalls.stream().map(Stall::fault).distinct().toList()) {
+      print(blow, stalls.stream().filter(stall -> stall.fault == blow).toList(), out);
+    }
+    BenchReport.printAudit(audit, out);
+  }
+
+  private static void print(Blow blow, List<Stall> stalls, PrintWriter out) {
+    double worst = stalls.stream().mapToDouble(Stall::stallMs).max().orElseThrow();
+    boolean within =
+        worst <= blow.limitMs
+            && stalls.stream().allMatch(it -> it.stays && it.recoveredMs <= RECOVERY_LIMIT_MS);
+    out.printf(
+        "%s: stall %.0f ms (limit %d), %s.%n each %s%n before return %s%n p99 back in %s%n"
+            + " then over in %d of %d s; needless leader changes %d%n",
+        blow,
+        worst,
+        blow.limitMs,
+        within ? "all held" : "NOT all held",
+        row(stalls, Stall::stallMs),
+        row(stalls, Stall::beforeReturnMs),
+        row(stalls, Stall::recoveredMs),
+        stalls.stream().mapToInt(Stall::laterSecondsOverLimit).sum(),
+        stalls.stream().mapToInt(Stall::laterSeconds).sum(),
+        stalls.stream().mapToLong(Stall::needlessLeaderChanges).sum());
+  }
+
+  private static String row(List<Stall> stalls, ToDoubleFunction<Stall> millis) {
+    return stalls.stream()
+        .map(stall -> "%.0f".formatted(millis.applyAsDouble(stall)))
+        .collect(Collectors.joining(" "));
+  }
+}
