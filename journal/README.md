@@ -12,7 +12,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Hot keys](hot-keys.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Large values](large-values.md) |
-| Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Its bugs](bugs-placement.md) |
+| Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Vouching for a disk](vouching.md) · [Its bugs](bugs-placement.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [The codec](codec.md) · [Founding](founding.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [Followers that lag](laggards.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |

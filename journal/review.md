@@ -73,8 +73,7 @@ The checker cannot find this, and there is no trace: the table's model never los
 | **A host that gets older news sends its whole chart, and the leader logs it** | Every host's chart was committed once. A leader that knows less is otherwise deposed, so its write comes to nothing |
 
 Open requests are dropped with it, since they may have ended in the lost entries, and their clients ask anew. The same steps now
-keep the shard (`PlacementTest`). **What remains:** a directory that logs changes of its own before any host with the later chart
-answers gives one epoch two meanings, and nothing notices. Its first announcement draws those answers, so the nodes should be running.
+keep the shard (`PlacementTest`). That left a hole if the hosts with the later chart were away: see [vouching.md](vouching.md).
 
 ## Two wrong passes
 

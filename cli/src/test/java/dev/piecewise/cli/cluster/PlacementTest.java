@@ -196,6 +196,30 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void noDiskIsVouchedForWhileNodesThatMayKnowBetterAreAway() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
+      write(cluster, 0);
+      cluster.kill(2);
+      cluster.run("move", 0, "--to", "3,4,5").succeeds();
+      List.of(0, 1, 3, 4, 5).forEach(cluster::kill);
+      for (int node : List.of(0, 1)) {
+        Folders.erase(cluster.data(node));
+        cluster.start(node);
+      }
+      cluster.run("start", 2, "--accept-risk").succeeds();
+
+      // Pinning the shard to its old nodes would give an epoch a second meaning.
+      assertThat(cluster.run("move", 0, "--to", "0,1,2", "--timeout", "8s").exitCode())
+          .isEqualTo(3);
+      for (int node : List.of(3, 4, 5)) {
+        cluster.start(node);
+      }
+      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
+      assertAllRead(cluster, 2);
+    }
+  }
+
   private Survey survey() {
     return LocalCluster.in(new ClusterFolder(dir)).survey();
   }

@@ -76,6 +76,9 @@ public final class Host implements Machine<Object> {
   /** The one that was reported to at the last tick. */
   private int reportedTo = Post.HEARSAY;
 
+  /** Null unless the roll is being called. */
+  private Muster muster;
+
   public Host(Setting setting, PlacementSettings settings) {
     this.setting = setting;
     this.settings = settings;
@@ -91,6 +94,11 @@ public final class Host implements Machine<Object> {
 
   public Status status() {
     return new Status(chart, ready >= firstNews, tenants.staying());
+  }
+
+  /** After {@link Post.CallTheRoll}: the nodes that must answer before a disk is vouched for. */
+  public List<Integer> awaited() {
+    return muster.awaited(chart, nodes());
   }
 
   @Override
@@ -112,10 +120,22 @@ public final class Host implements Machine<Object> {
       case Post.News news -> hear(news, context);
       case Post.Query(int node, long known) -> {
         if (!chart.equals(Chart.NONE)) {
-          var news = new Post.News(known, chart.since(known), Post.HEARSAY, Optional.empty());
-          context.send(Post.HOST.at(node), news);
+          context.send(Post.HOST.at(node), hearsay(known));
         }
       }
+      case Post.CallTheRoll() -> muster = new Muster(settings.patience().down());
+      case Post.RollCall(int node, Chart theirs) -> {
+        if (theirs.epoch() > chart.epoch()) {
+          adopt(theirs.since(chart.epoch()), context);
+        }
+        var answer = new Post.Present(context.self().node(), durable, hearsay(theirs.epoch()));
+        context.send(Post.HOST.at(node), answer);
+      }
+      case Post.Present answer when muster != null -> {
+        hear(answer.news(), context);
+        muster.hear(answer);
+      }
+      case Post.Present _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Relay(var client, var answer) -> context.send(client, answer);
       case Tenancy.Left(int group) -> {
@@ -141,6 +161,9 @@ public final class Host implements Machine<Object> {
         report(context);
         if (reportedTo == Post.HEARSAY) {
           askAround(context);
+        }
+        if (muster != null) {
+          muster.call(chart, nodes(), context);
         }
         context.setTimer(reminder, settings.tick());
       }
@@ -210,11 +233,19 @@ public final class Host implements Machine<Object> {
 
   private void askAround(Context context) {
     int self = context.self().node();
-    int nodes = Math.max(chart.members().size(), setting.seed().members().size());
+    int nodes = nodes();
     if (nodes > 1) {
       int other = (self + 1 + context.choose(nodes - 1)) % nodes;
       context.send(Post.HOST.at(other), new Post.Query(self, chart.epoch()));
     }
+  }
+
+  private int nodes() {
+    return Math.max(chart.members().size(), setting.seed().members().size());
+  }
+
+  private Post.News hearsay(long known) {
+    return new Post.News(known, chart.since(known), Post.HEARSAY, Optional.empty());
   }
 
   private List<Integer> directory() {

@@ -56,5 +56,13 @@ public final class Post {
   /** From a host that gets no answer from the directory, which may have moved. */
   public record Query(int node, long known) implements ToHost {}
 
+  /** From an operator who means to vouch for the node's disk: see {@link Muster}. */
+  public record CallTheRoll() implements ToHost {}
+
+  public record RollCall(int node, Chart chart) implements ToHost {}
+
+  /** Answers a {@link RollCall} with all that the node knows beyond it. */
+  public record Present(int node, long durable, News news) implements ToHost {}
+
   public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
 }

@@ -30,6 +30,12 @@ final class Reign {
   private final Planner planner;
   private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
 
+  /**
+   * Until it knows as much as its own host, it changes nothing: its log may have lost its end, and
+   * a {@link Muster} has then given every host what was lost.
+   */
+  private boolean abreast;
+
   Reign(Register register, PlacementSettings settings) {
     this.settings = settings;
     this.register = register;
@@ -41,12 +47,11 @@ final class Reign {
 
   void begin(Context context) {
     announce(register.committed().epoch(), context);
-    order(context);
     context.setTimer(Reminder.TICK, settings.tick());
   }
 
   void take(Placement.Ask ask, Context context) {
-    if (register.hasRoom() && clerk.take(ask, context)) {
+    if (mayChange() && clerk.take(ask, context)) {
       planner.heed(ask.change());
       planner.plan(context);
     }
@@ -54,24 +59,29 @@ final class Reign {
   }
 
   void hear(Post.Report report, Context context) {
+    tell(report.node(), report.known(), Optional.empty(), context);
     Member member = register.draft().member(report.node()).orElse(null);
     if (member == null) {
       return;
     }
     boolean readier = roll.hear(report.node(), report.ready());
-    tell(report.node(), report.known(), Optional.empty(), context);
+    boolean isOwn = report.node() == context.self().node();
+    if (!abreast && isOwn && report.known() <= register.draft().epoch()) {
+      abreast = true;
+      order(context);
+    }
     report.unsure().ifPresent(incarnation -> doubt(report, incarnation, context));
-    if (!member.addresses().equals(report.addresses()) && register.hasRoom()) {
+    if (!member.addresses().equals(report.addresses()) && mayChange()) {
       register.putMember(member.id(), report.addresses(), member.role());
       register.flush(context);
     }
-    if (readier) {
+    if (readier && abreast) {
       foreman.orderFor(report.node(), context);
     }
   }
 
   void hear(Resharding.Report report, Context context) {
-    if (foreman.hear(report, context)) {
+    if (abreast && foreman.hear(report, context)) {
       planner.plan(context);
     }
     register.flush(context);
@@ -92,8 +102,10 @@ final class Reign {
 
   /** The directory's own log has these members. */
   void moved(List<Integer> members, Context context) {
-    foreman.directoryMoved(members, context);
-    register.flush(context);
+    if (abreast) {
+      foreman.directoryMoved(members, context);
+      register.flush(context);
+    }
   }
 
   void written(Context context) {
@@ -123,7 +135,7 @@ final class Reign {
         roll.tick(register.draft().members().size());
         planner.tick();
         hailTheSilent(context);
-        if (register.hasRoom()) {
+        if (mayChange()) {
           foreman.giveUpOnTheDead(context);
           planner.plan(context);
           register.flush(context);
@@ -141,8 +153,12 @@ final class Reign {
         .forEach(member -> tell(member.id(), chart.epoch(), Optional.empty(), context));
   }
 
+  private boolean mayChange() {
+    return abreast && register.hasRoom();
+  }
+
   private void order(Context context) {
-    if (foreman.orderAll(context)) {
+    if (abreast && foreman.orderAll(context)) {
       context.setTimer(Reminder.RESEND, settings.resend());
     }
   }

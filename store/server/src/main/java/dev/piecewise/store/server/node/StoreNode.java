@@ -12,8 +12,6 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
-import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.door.DoorSettings;
 import dev.piecewise.store.server.door.FrontDoor;
@@ -28,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -37,15 +34,13 @@ import java.util.function.UnaryOperator;
  * sentence for the operator.
  */
 public final class StoreNode implements AutoCloseable {
-  /** Long enough for an empty host to get a chart from another, and for elections. */
-  private static final Duration FAIR_TRY = Duration.ofSeconds(5);
-
   private final ClusterConfig config;
   private final Path folder;
   private final Wiring wiring;
   private final Node node;
   private Admin admin;
   private FrontDoor door;
+  private Thread voucher;
 
   private StoreNode(ClusterConfig config, int id, Path folder, UnaryOperator<NodeSettings> more) {
     this.config = config;
@@ -121,20 +116,9 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  /**
-   * Has this node's replicas count without proof that its disk is not old: those that have found no
-   * leader after a fair try. It is the only way on once a shard has lost too much for good.
-   */
+  /** Begins to {@linkplain Voucher vouch} for this node's disk. */
   public StoreNode acceptRisk() {
-    LockSupport.parkNanos(FAIR_TRY.toNanos());
-    for (int group : admin.host().groups()) {
-      var replica = Raft.PEER.at(node.id(), Group.nameOf(group));
-      if (node.inspect(replica, Replica.class, it -> it.status().leader() == Log.NOBODY)
-          .exceptionally(_ -> false)
-          .join()) {
-        node.send(replica, new Raft.AcceptRisk());
-      }
-    }
+    voucher = Thread.ofVirtual().start(new Voucher(node));
     return this;
   }
 
@@ -149,6 +133,9 @@ public final class StoreNode implements AutoCloseable {
 
   @Override
   public void close() {
+    if (voucher != null) {
+      voucher.interrupt();
+    }
     if (door != null) {
       door.close();
     }
