@@ -148,7 +148,15 @@ final class DataFolder implements AutoCloseable {
     if (store == null) {
       throw new IllegalStateException(binding.main() + " is bound without storage");
     }
-    return store.disk(binding.main().name() + "/" + name, synced);
+    return store.disk(ownerOf(binding, name), synced);
+  }
+
+  void adopt(Binding binding, String name, Path sorted) {
+    ((RocksStore) stores.get(binding.storage())).adopt(ownerOf(binding, name), sorted);
+  }
+
+  private static String ownerOf(Binding binding, String name) {
+    return binding.main().name() + "/" + name;
   }
 
   void sync(Storage storage, Runnable done) {

@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -88,6 +89,11 @@ public final class Node implements AutoCloseable {
         rows.entrySet().stream().map(row -> new Disk.Put(row.getKey(), row.getValue())).toList());
     prepared.add(binding.storage());
     return true;
+  }
+
+  /** The same for a machine in RocksDB, with a file from a {@code RowSorter}. */
+  public void prepare(Ref<?> machine, Path sorted) {
+    folder.adopt(directory.bindingOf(machine.face()), machine.name(), sorted);
   }
 
   /**

@@ -16,7 +16,8 @@ import java.util.function.Consumer;
 /** Who a node is, and how it is tuned. Each setter changes these settings and returns them. */
 public final class NodeSettings {
   private static final long LOG_SEGMENT_BYTES = 16 << 20;
-  private static final long MEMTABLE_BYTES = 64 << 20;
+  private static final long MEMTABLE_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   final String cluster;
   final int id;
@@ -83,7 +84,7 @@ public final class NodeSettings {
     return this;
   }
 
-  /** RocksDB takes this much native memory, up to 192 MiB for memtables, and ten bits a row. */
+  /** RocksDB takes this much native memory, and up to 128 MiB more for memtables. */
   public NodeSettings tableCacheBytes(long bytes) {
     tableCacheBytes = bytes;
     return this;

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 /**
  * One machine's view of the node's RocksDB.
  *
- * @param flusher has a reminder delivered after the next flush
+ * @param flusher has a reminder delivered once the rows so far are flushed
  */
 record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> flusher)
     implements Disk {
@@ -46,7 +46,6 @@ record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> fl
 
   @Override
   public void sync(Object reminder) {
-    rows.seal();
     flusher.accept(reminder);
   }
 }

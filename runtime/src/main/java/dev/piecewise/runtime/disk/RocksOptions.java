@@ -1,6 +1,8 @@
 package dev.piecewise.runtime.disk;
 
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -14,17 +16,28 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.WriteOptions;
 
-/** How RocksDB is tuned: for point reads of small rows, with ten bits of memory for each. */
+/** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
 final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int SORTED_RUNS = 8;
   private static final int MEMTABLES = 3;
   private static final int CACHE_SHARD_BITS = 3;
+  private static final int PARTITION_BYTES = 16 << 10;
 
-  final Options database;
+  /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
+  private static final int FEWEST_RUNS = 5;
+
+  private static final int MOST_RUNS = 7;
+
+  /** Files are written evenly and in small pieces, for the sake of the shared log's syncs. */
+  private static final long WRITTEN_BYTES_PER_SECOND = 64 << 20;
+
+  private static final long PACING_MICROS = 4_000;
+  private static final long BYTES_PER_SYNC = 256 << 10;
+
+  final DBOptions database;
 
   /** No insert hints: in a batch with a range deletion, they make concurrent writers lose rows. */
   final WriteOptions writing = new WriteOptions().setDisableWAL(true);
@@ -34,58 +47,73 @@ final class RocksOptions implements AutoCloseable {
 
   private final Cache cache;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final RateLimiter pace = new RateLimiter(WRITTEN_BYTES_PER_SECOND, PACING_MICROS);
+  private final List<ColumnFamilyOptions> families;
 
   RocksOptions(RocksStore.Settings settings) {
-    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.5);
-    // Most reads are of ids that are not there, and ask a filter in every sorted run. So filters
-    // stay whole and in memory. Indexes are charged to the cache, in pieces.
-    var tables =
-        new BlockBasedTableConfig()
-            .setBlockCache(cache)
-            .setFilterPolicy(bloom)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.75);
+    families =
+        IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
+            .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
+            .toList();
     database =
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
-            .setTableFormatConfig(tables)
-            .setWriteBufferSize(settings.memtableBytes())
-            .setMaxWriteBufferNumber(MEMTABLES)
-            .setMemtablePrefixBloomSizeRatio(0.02)
-            .setMemtableWholeKeyFiltering(true)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-            // Syncs make many small files, and levelled compaction would rewrite a whole level for
-            // every few of them.
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
-            // Small runs go on being merged while a large merge takes its time.
+            .setDbWriteBufferSize(settings.memtableBytes())
+            // One flush and two merges: small runs go on being merged beside a large job.
             .setMaxBackgroundJobs(3)
             // Spinning for another writer takes the core from a machine that could use it.
             .setEnableWriteThreadAdaptiveYield(false)
-            // Writing files out gradually keeps them from stalling the shared log's syncs.
-            .setBytesPerSync(1 << 20)
+            .setAllowConcurrentMemtableWrite(false)
+            // Or a read might be the last user of a merged file, and be left to delete it.
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setRateLimiter(pace)
+            .setBytesPerSync(BYTES_PER_SYNC)
+            .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(4);
   }
 
+  ColumnFamilyOptions familyOf(String owner) {
+    return families.get(Math.floorMod(owner.hashCode(), families.size()));
+  }
+
+  private ColumnFamilyOptions family(int runs, long memtableBytes) {
+    // Filters and indexes come into the cache in pieces, so a replica that never reads has none.
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(bloom)
+            .setPartitionFilters(true)
+            .setMetadataBlockSize(PARTITION_BYTES)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(tables)
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(MEMTABLES)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Levelled compaction would rewrite a whole level for every few small files.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(runs);
+  }
+
   /** The manifest then has a checksum of each whole file, for {@link RocksFiles} to verify. */
-  private static Options withFileChecksums() {
+  private static DBOptions withFileChecksums() {
     var properties = new Properties();
     properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
-    try (var whole = DBOptions.getDBOptionsFromProps(properties);
-        var family = new ColumnFamilyOptions()) {
-      return new Options(whole, family);
-    }
+    return DBOptions.getDBOptionsFromProps(properties);
   }
 
   @Override
   public void close() {
     database.close();
+    families.forEach(ColumnFamilyOptions::close);
     writing.close();
     flushing.close();
+    pace.close();
     bloom.close();
     cache.close();
   }

@@ -5,62 +5,58 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
- * One machine's rows in the node's RocksDB, behind write-back buffers. Rows that are written again
- * and again reach RocksDB once, and the rest reach it in key order, which is far cheaper.
+ * One machine's rows in the node's RocksDB, behind {@linkplain Pending write-back tables}.
  *
- * <p>A buffer is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
+ * <p>A table is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
  * the ones before it. So RocksDB always holds a prefix of the writes.
  */
 final class RocksRows {
-  private static final int FULL_BYTES = 256 << 10;
-  private static final int SLACK_BYTES = 4 << 10;
-  private static final int MOST_RANGES = 16;
+  private static final int MOST_RANGES = 32;
+
+  /** A scan looks at every row of the open table, so scans that keep coming have it spilled. */
+  private static final int MOST_SCANNED_BYTES = 8 << 20;
+
   private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
 
-  private final RocksDB database;
-  private final WriteOptions writing;
-  private final Bytes prefix;
-  private final Codec codec;
-  private final Spiller spiller;
-  private final Reclaimer reclaimer;
+  /** What the rows of all the machines share. {@code share} is the bytes that each may hold. */
+  record Shared(
+      Families families, Codec codec, Spiller spiller, Reclaimer reclaimer, IntSupplier share) {}
+
+  private final String owner;
+  private final Shared shared;
   private final Object spilling = new Object();
 
   /** The newest first. Each leaves only once RocksDB has it. */
   private final Deque<Pending> sealed = new ConcurrentLinkedDeque<>();
 
-  private Pending open = new Pending(SLACK_BYTES);
+  private Pending open = new Pending(0);
+  private long scannedBytes;
 
-  RocksRows(
-      RocksDB database,
-      WriteOptions writing,
-      String owner,
-      Codec codec,
-      Spiller spiller,
-      Reclaimer reclaimer) {
-    this.database = database;
-    this.writing = writing;
-    // UTF-8 never uses this byte, so no prefix begins another.
-    this.prefix = Bytes.of(owner).concat(Bytes.wrap(new byte[] {(byte) 0xff}));
-    this.codec = codec;
-    this.spiller = spiller;
-    this.reclaimer = reclaimer;
+  /** How much of its share the open table may take. Tables that fill alike must not spill alike. */
+  private double fullAt = anyFullness();
+
+  RocksRows(String owner, Shared shared) {
+    this.owner = owner;
+    this.shared = shared;
+  }
+
+  /** Null until a table has been spilled. */
+  ColumnFamilyHandle family() {
+    return shared.families.find(owner);
   }
 
   synchronized Object get(Bytes key) {
@@ -69,63 +65,44 @@ final class RocksRows {
       value = older.next().find(key);
     }
     try {
-      value = value == null ? database.get(prefixed(key)) : value;
+      ColumnFamilyHandle family = value == null ? family() : null;
+      if (family != null) {
+        value = shared.families.database.get(family, key.unwrap());
+      }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
-    return value == null || value.length == 0 ? null : codec.decode(value);
+    return value == null || value.length == 0 ? null : shared.codec.decode(value);
   }
 
   synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
     if (from.compareTo(to) >= 0 || limit == 0) {
       return List.of();
     }
-    // Buffers first: one that is spilled meanwhile is then seen twice, and not missed.
-    NavigableMap<Bytes, byte[]> newer = pendingWithin(from, to);
+    // Tables first: one that is spilled meanwhile is then seen twice, and not missed.
+    var tables = new ArrayList<>(sealed);
+    tables.addFirst(open);
+    ColumnFamilyHandle family = family();
     var rows = new ArrayList<Disk.Row>();
-    try (var bound = new Slice(prefixed(to));
+    try (var bound = new Slice(to.unwrap());
         var options = new ReadOptions();
-        RocksIterator stored = database.newIterator(options.setIterateUpperBound(bound))) {
-      for (stored.seek(prefixed(from)); stored.isValid() && rows.size() < limit; stored.next()) {
-        byte[] whole = stored.key();
-        Bytes key = Bytes.wrap(Arrays.copyOfRange(whole, prefix.length(), whole.length));
-        boolean replaced = newer.containsKey(key);
-        moveRows(newer.headMap(key, true), rows, limit);
-        if (!replaced && rows.size() < limit) {
-          rows.add(new Disk.Row(key, codec.decode(stored.value())));
-        }
+        RocksIterator stored =
+            family == null
+                ? null
+                : shared.families.database.newIterator(
+                    family, options.setIterateUpperBound(bound))) {
+      for (var scan = new RocksScan(tables, stored, from, to);
+          rows.size() < limit && scan.next(); ) {
+        rows.add(new Disk.Row(scan.key(), shared.codec.decode(scan.value())));
       }
-      // Damage ends an iteration just as the last row does.
-      stored.status();
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
-    moveRows(newer, rows, limit);
-    return Collections.unmodifiableList(rows);
-  }
-
-  private NavigableMap<Bytes, byte[]> pendingWithin(Bytes from, Bytes to) {
-    var buffers = new ArrayList<>(sealed);
-    buffers.addFirst(open);
-    var rows = new TreeMap<Bytes, byte[]>();
-    if (buffers.stream()
-        .flatMap(buffer -> buffer.ranges().stream())
-        .anyMatch(range -> range.from().compareTo(to) < 0 && from.compareTo(range.to()) < 0)) {
+    scannedBytes += open.bytes();
+    if (scannedBytes >= MOST_SCANNED_BYTES) {
       seal();
-      spill();
-    } else {
-      buffers.reversed().forEach(buffer -> buffer.forEachWithin(from, to, rows::put));
     }
-    return rows;
-  }
-
-  private void moveRows(NavigableMap<Bytes, byte[]> source, List<Disk.Row> rows, int limit) {
-    while (!source.isEmpty() && rows.size() < limit) {
-      Map.Entry<Bytes, byte[]> row = source.pollFirstEntry();
-      if (row.getValue().length > 0) {
-        rows.add(new Disk.Row(row.getKey(), codec.decode(row.getValue())));
-      }
-    }
+    return Collections.unmodifiableList(rows);
   }
 
   /** All of them together are one write. */
@@ -133,7 +110,7 @@ final class RocksRows {
     for (PackedChanges part : parts) {
       part.visit(open);
     }
-    if (open.bytes() >= FULL_BYTES || open.ranges().size() >= MOST_RANGES) {
+    if (open.bytes() >= fullAt * shared.share.getAsInt() || open.ranges().size() >= MOST_RANGES) {
       seal();
     }
   }
@@ -143,13 +120,19 @@ final class RocksRows {
     if (open.isEmpty()) {
       return;
     }
-    int bytes = open.bytes();
-    sealed.addFirst(open);
-    open = new Pending(Math.min(bytes, FULL_BYTES) + SLACK_BYTES);
-    spiller.add(bytes + SLACK_BYTES, this::spill);
-    if (spiller.isFull()) {
+    Pending full = open;
+    sealed.addFirst(full);
+    open = new Pending(full.keys());
+    scannedBytes = 0;
+    fullAt = anyFullness();
+    shared.spiller.add(full.bytes(), this::spill);
+    if (shared.spiller.isFull()) {
       spill();
     }
+  }
+
+  private static double anyFullness() {
+    return ThreadLocalRandom.current().nextDouble(0.75, 1.5);
   }
 
   private void spill() {
@@ -163,32 +146,31 @@ final class RocksRows {
   /** The ranges go first: any survivor within them was written after them. */
   private void spill(Pending pending) {
     try (var batch = new WriteBatch(pending.bytes())) {
+      ColumnFamilyHandle family = shared.families.findOrMake(owner);
+      boolean erased = false;
       for (Pending.Range range : pending.ranges()) {
-        if (range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0) {
-          reclaimer.erasing(prefixed(range.from()), prefixed(range.to()));
-        }
-        batch.deleteRange(prefixed(range.from()), prefixed(range.to()));
+        erased |= range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0;
+        batch.deleteRange(family, range.from().unwrap(), range.to().unwrap());
       }
-      pending.forEachSurvivor((key, value) -> add(batch, prefixed(key), value));
-      database.write(writing, batch);
+      pending.forEachSurvivor((key, value) -> add(batch, family, key, value));
+      shared.families.database.write(shared.families.options.writing, batch);
+      if (erased) {
+        shared.reclaimer.erased(family);
+      }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
   }
 
-  private static void add(WriteBatch batch, byte[] key, byte[] value) {
+  private static void add(WriteBatch batch, ColumnFamilyHandle family, byte[] key, byte[] value) {
     try {
       if (value.length == 0) {
-        batch.delete(key);
+        batch.delete(family, key);
       } else {
-        batch.put(key, value);
+        batch.put(family, key, value);
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
-  }
-
-  private byte[] prefixed(Bytes key) {
-    return prefix.concat(key).unwrap();
   }
 }

@@ -8,14 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -23,16 +26,16 @@ import org.rocksdb.Status;
 import org.rocksdb.util.Environment;
 
 /**
- * The disks of many machines in one RocksDB, each under a prefix. Any call may block.
+ * The disks of many machines in one RocksDB. Any call may block.
  *
  * <p>It has no write-ahead log, because its users replay a log of their own, so a sync is a flush.
- * A crash still keeps a prefix of whole writes: there is one column family, a batch goes into one
- * memtable, and memtables are flushed in order.
+ * A crash still keeps a prefix of a machine's whole writes: it has one column family, a batch goes
+ * into one memtable, and a family's memtables are flushed in order.
  */
 public final class RocksStore implements DiskStore {
   /**
-   * @param cacheBytes for data and indexes together
-   * @param memtableBytes there are up to three
+   * @param cacheBytes for data, indexes and filters together
+   * @param memtableBytes for all the machines; their write-back tables take twice that of heap
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    */
   public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
@@ -42,13 +45,23 @@ public final class RocksStore implements DiskStore {
 
   private static final int LONGEST_PAUSES = 6;
 
+  /** The bounds on one machine's write-back table. A new leader scans it, on an event loop. */
+  private static final int LEAST_SHARE_BYTES = 32 << 10;
+
+  private static final int MOST_SHARE_BYTES = 6 << 20;
+
+  /** Waits for a flush of these machines' rows. */
+  private record Waiter(Collection<RocksRows> rows, Runnable done) {}
+
   private final Path folder;
-  private final Codec codec;
+  private final long memtableBytes;
+  private final Families families;
+  private final RocksRows.Shared shared;
   private final ThreadLocal<Encoder> encoders;
   private final RocksOptions options;
   private final RocksDB database;
   private final Map<String, RocksRows> owners = new ConcurrentHashMap<>();
-  private final BlockingQueue<Runnable> waiters = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Spiller spiller;
   private final Reclaimer reclaimer;
@@ -61,7 +74,7 @@ public final class RocksStore implements DiskStore {
    */
   public RocksStore(Path folder, Settings settings, Codec codec, Consumer<Throwable> onFailure)
       throws IOException {
-    this.codec = codec;
+    memtableBytes = settings.memtableBytes();
     encoders = ThreadLocal.withInitial(codec::newEncoder);
     Folders.create(folder);
     this.folder = folder;
@@ -69,13 +82,15 @@ public final class RocksStore implements DiskStore {
     loadLibrary(folder.toAbsolutePath());
     options = new RocksOptions(settings);
     try {
-      database = RocksDB.open(options.database, folder.toString());
+      families = new Families(folder, options);
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
     }
-    spiller = new Spiller(onFailure);
+    database = families.database;
+    spiller = new Spiller(memtableBytes, onFailure);
     reclaimer = new Reclaimer(database, onFailure);
+    shared = new RocksRows.Shared(families, codec, spiller, reclaimer, this::share);
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 
@@ -83,7 +98,7 @@ public final class RocksStore implements DiskStore {
    * Left to itself, every killed process would leave a copy of the library in the temp folder. Nor
    * may one stay here, where damage to it would be damage to running code.
    */
-  private static synchronized void loadLibrary(Path folder) throws IOException {
+  static synchronized void loadLibrary(Path folder) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     RocksDB.loadLibrary();
     Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
@@ -91,21 +106,35 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public Disk disk(String owner, Consumer<Object> synced) {
-    RocksRows rows =
-        owners.computeIfAbsent(
-            owner, _ -> new RocksRows(database, options.writing, owner, codec, spiller, reclaimer));
+    RocksRows rows = owners.computeIfAbsent(owner, _ -> new RocksRows(owner, shared));
     return new RocksDisk(
-        rows, encoders::get, reminder -> flushSealed(() -> synced.accept(reminder)));
+        rows, encoders::get, reminder -> flush(List.of(rows), () -> synced.accept(reminder)));
+  }
+
+  /** Makes a copy of a {@link RowSorter}'s file the first rows of an unused disk, durably. */
+  public void adopt(String owner, Path sorted) {
+    if (owners.containsKey(owner) || families.find(owner) != null) {
+      throw new IllegalStateException("the disk of " + owner + " has been used");
+    }
+    try (var copying = new IngestExternalFileOptions()) {
+      database.ingestExternalFile(families.findOrMake(owner), List.of(sorted.toString()), copying);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
   }
 
   @Override
   public void sync(Runnable done) {
-    owners.values().forEach(RocksRows::seal);
-    flushSealed(done);
+    flush(List.copyOf(owners.values()), done);
   }
 
-  private void flushSealed(Runnable done) {
-    spiller.add(0, () -> waiters.add(done));
+  private void flush(Collection<RocksRows> rows, Runnable done) {
+    rows.forEach(RocksRows::seal);
+    spiller.add(0, () -> waiters.add(new Waiter(rows, done)));
+  }
+
+  private int share() {
+    return Math.clamp(2 * memtableBytes / owners.size(), LEAST_SHARE_BYTES, MOST_SHARE_BYTES);
   }
 
   @Override
@@ -122,14 +151,19 @@ public final class RocksStore implements DiskStore {
       throws InterruptedException, RocksDBException, IOException {
     long pauseNanos;
     do {
-      List<Runnable> batch = new ArrayList<>(List.of(nextWaiter()));
+      List<Waiter> batch = new ArrayList<>(List.of(nextWaiter()));
       waiters.drainTo(batch);
       long startNanos = System.nanoTime();
-      database.flush(options.flushing);
+      families.flush(
+          batch.stream()
+              .flatMap(waiter -> waiter.rows().stream())
+              .map(RocksRows::family)
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList());
       long restNanos = (System.nanoTime() - startNanos) * REST_PER_FLUSH;
       pauseNanos = Math.clamp(restNanos, pause.toNanos(), LONGEST_PAUSES * pause.toNanos());
-      batch.forEach(Runnable::run);
-      reclaimer.flushed();
+      batch.forEach(waiter -> waiter.done().run());
     } while (!closing.await(pauseNanos, TimeUnit.NANOSECONDS));
   }
 
@@ -137,15 +171,15 @@ public final class RocksStore implements DiskStore {
    * Meanwhile it looks out for a failed compaction, which would otherwise show only at a later
    * write. RocksDB's listener will not do: its Java side throws on most reasons for an error.
    */
-  private Runnable nextWaiter() throws InterruptedException, RocksDBException, IOException {
-    while (database.getLongProperty("rocksdb.background-errors") == 0) {
-      Runnable waiter = waiters.poll(1, TimeUnit.SECONDS);
+  private Waiter nextWaiter() throws InterruptedException, RocksDBException, IOException {
+    while (database.getAggregatedLongProperty("rocksdb.background-errors") == 0) {
+      Waiter waiter = waiters.poll(1, TimeUnit.SECONDS);
       if (waiter != null) {
         return waiter;
       }
     }
     // This fails with the error itself, unless RocksDB thinks that it can carry on.
-    database.flush(options.flushing);
+    families.flush(families.all());
     throw new IOException("a compaction in " + folder + " failed");
   }
 
@@ -155,13 +189,13 @@ public final class RocksStore implements DiskStore {
     owners.values().forEach(RocksRows::seal);
     boolean spilled = spiller.finish();
     closing.countDown();
-    waiters.add(() -> {});
+    waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
     reclaimer.close();
     try (options;
-        database) {
+        families) {
       if (spilled && !flushing.hasFailed()) {
-        database.flush(options.flushing);
+        families.flush(families.all());
       }
     } catch (RocksDBException e) {
       throw failure(e);

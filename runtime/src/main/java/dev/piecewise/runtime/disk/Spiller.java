@@ -7,21 +7,19 @@ import java.util.function.Consumer;
 
 /** The thread that writes to RocksDB, in the order of asking, so that machines need not. */
 final class Spiller {
-  private static final long CONGESTED_BYTES = 32 << 20;
-
-  /** Beyond this backlog, whoever writes does the work itself, and so slows down. */
-  private static final long FULL_BYTES = 64 << 20;
-
   private record Chore(int bytes, Runnable work) {}
 
   private final BlockingQueue<Chore> chores = new LinkedBlockingQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
+  private final long fullBytes;
   private final Worker worker;
 
   /** The worker's own. */
   private boolean finished;
 
-  Spiller(Consumer<Throwable> onFailure) {
+  /** Beyond a backlog of {@code fullBytes}, whoever writes does the work, and so slows down. */
+  Spiller(long fullBytes, Consumer<Throwable> onFailure) {
+    this.fullBytes = fullBytes;
     worker = new Worker("table-writer", this::run, onFailure);
   }
 
@@ -31,11 +29,11 @@ final class Spiller {
   }
 
   boolean isCongested() {
-    return backlogBytes.get() >= CONGESTED_BYTES;
+    return backlogBytes.get() >= fullBytes / 2;
   }
 
   boolean isFull() {
-    return backlogBytes.get() >= FULL_BYTES && !worker.hasFailed();
+    return backlogBytes.get() >= fullBytes && !worker.hasFailed();
   }
 
   /** Returns whether all that was asked for has been done. */

@@ -1,0 +1,128 @@
+package dev.piecewise.runtime.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * An open RocksDB, with a column family for each machine that has stored something. So each
+ * machine's rows are flushed and merged by themselves, in small jobs that need little spare disk.
+ */
+final class Families implements AutoCloseable {
+  private static final String SHARED = new String(RocksDB.DEFAULT_COLUMN_FAMILY, UTF_8);
+
+  /** In the shared family, this ended the owner's name at the start of each key. */
+  private static final byte NAME_END = (byte) 0xff;
+
+  final RocksDB database;
+  final RocksOptions options;
+
+  private final Map<String, ColumnFamilyHandle> byOwner = new ConcurrentHashMap<>();
+
+  Families(Path folder, RocksOptions options) throws RocksDBException {
+    this.options = options;
+    List<String> names = namesIn(folder);
+    var handles = new ArrayList<ColumnFamilyHandle>();
+    database =
+        RocksDB.open(
+            options.database,
+            folder.toString(),
+            names.stream().map(this::describe).toList(),
+            handles);
+    for (int i = 0; i < names.size(); i++) {
+      byOwner.put(names.get(i), handles.get(i));
+    }
+    try {
+      separateSharedRows();
+    } catch (RocksDBException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  private static List<String> namesIn(Path folder) throws RocksDBException {
+    if (Files.notExists(folder.resolve("CURRENT"))) {
+      return List.of(SHARED);
+    }
+    try (var plain = new Options()) {
+      var names = new ArrayList<>(List.of(SHARED));
+      for (byte[] name : RocksDB.listColumnFamilies(plain, folder.toString())) {
+        names.add(new String(name, UTF_8));
+      }
+      return names.stream().distinct().toList();
+    }
+  }
+
+  /** Null if the owner has never stored a row. */
+  ColumnFamilyHandle find(String owner) {
+    return byOwner.get(owner);
+  }
+
+  /** Making one takes several syncs. */
+  ColumnFamilyHandle findOrMake(String owner) throws RocksDBException {
+    ColumnFamilyHandle family = find(owner);
+    if (family == null) {
+      family = database.createColumnFamily(describe(owner));
+      byOwner.put(owner, family);
+    }
+    return family;
+  }
+
+  List<ColumnFamilyHandle> all() {
+    return List.copyOf(byOwner.values());
+  }
+
+  void flush(List<ColumnFamilyHandle> families) throws RocksDBException {
+    if (!families.isEmpty()) {
+      database.flush(options.flushing, families);
+    }
+  }
+
+  private ColumnFamilyDescriptor describe(String owner) {
+    return new ColumnFamilyDescriptor(owner.getBytes(UTF_8), options.familyOf(owner));
+  }
+
+  /** Earlier versions kept all the machines in one family. After a crash this just starts again. */
+  private void separateSharedRows() throws RocksDBException {
+    boolean any = false;
+    try (RocksIterator rows = database.newIterator()) {
+      for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+        byte[] key = rows.key();
+        int end = 0;
+        while (key[end] != NAME_END) {
+          end++;
+        }
+        database.put(
+            findOrMake(new String(key, 0, end, UTF_8)),
+            options.writing,
+            Arrays.copyOfRange(key, end + 1, key.length),
+            rows.value());
+        any = true;
+      }
+      rows.status();
+    }
+    if (any) {
+      flush(all());
+      database.deleteRange(options.writing, new byte[0], new byte[] {NAME_END});
+      flush(all());
+      database.compactRange();
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
