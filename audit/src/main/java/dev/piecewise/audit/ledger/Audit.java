@@ -3,10 +3,14 @@ package dev.piecewise.audit.ledger;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** Compares what a quiet cluster holds with what its clients were told. */
 final class Audit {
+  private static final int BLOCK = 1 << 18;
+
   private final Sweep sweep;
   private final Script script;
   private final Outcomes outcomes;
@@ -26,13 +30,22 @@ final class Audit {
     BitSet committed = outcomes.committed();
     long[] expected = opening.clone();
     var touched = new BitSet();
-    for (int number = 0; number < outcomes.offered(); number++) {
-      Transfer transfer = script.transfer(number);
-      touched.set(transfer.from());
-      touched.set(transfer.to());
-      if (committed.get(number)) {
-        expected[transfer.from()] -= transfer.amount();
-        expected[transfer.to()] += transfer.amount();
+    int offered = Math.toIntExact(outcomes.offered());
+    for (int first = 0; first < offered; first += BLOCK) {
+      // Drawing the transfers again is the slow part.
+      List<Transfer> block =
+          IntStream.range(first, Math.min(offered, first + BLOCK))
+              .parallel()
+              .mapToObj(script::transfer)
+              .toList();
+      int number = first;
+      for (Transfer transfer : block) {
+        touched.set(transfer.from());
+        touched.set(transfer.to());
+        if (committed.get(number++)) {
+          expected[transfer.from()] -= transfer.amount();
+          expected[transfer.to()] += transfer.amount();
+        }
       }
     }
     gifts.audit(sweep, expected, touched);

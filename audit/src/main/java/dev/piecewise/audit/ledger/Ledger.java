@@ -4,10 +4,13 @@ import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Accounts in a cluster, and a record of what clients were told about them. Open or adopt the
@@ -16,6 +19,8 @@ import java.util.SplittableRandom;
 public final class Ledger {
   /** The benchmark's skew. */
   public static final double ZIPF = 0.99;
+
+  private static final int SAMPLE = 10_000;
 
   private final Cluster cluster;
   private final Script script;
@@ -71,6 +76,26 @@ public final class Ledger {
       if (opening[account] < 0) {
         throw new IOException(Script.key(account) + " holds no balance from an earlier run");
       }
+    }
+  }
+
+  /**
+   * Takes the accounts to be as a cluster is founded with them, if a sample says so. The audit
+   * holds every touched account to that.
+   */
+  public void adoptFoundingBalances() throws IOException, InterruptedException {
+    Arrays.parallelSetAll(opening, Accounts::foundingBalance);
+    var sample = new BitSet();
+    sample.set(opening.length - 1);
+    arrivals.split().ints(SAMPLE, 0, opening.length).forEach(sample::set);
+    var differs = new AtomicBoolean();
+    sweep.read(
+        sample,
+        Script::key,
+        (account, found) ->
+            differs.compareAndSet(false, balanceIn(found).orElse(-1) != opening[account]));
+    if (differs.get()) {
+      throw new IOException("the accounts are missing, or have been used since they were loaded");
     }
   }
 

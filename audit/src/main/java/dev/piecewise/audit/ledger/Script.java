@@ -2,6 +2,7 @@ package dev.piecewise.audit.ledger;
 
 import dev.piecewise.audit.wire.Cluster;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -14,7 +15,6 @@ import java.util.stream.IntStream;
 final class Script {
   static final int HOTTEST = 10;
 
-  private static final int MOST_OPENING_BALANCE = 2_000;
   private static final int MOST_AMOUNT = 100;
   private static final int RADIX = 36;
 
@@ -47,9 +47,8 @@ final class Script {
     this.hottest = IntStream.range(0, Math.min(HOTTEST, accounts)).map(this::ranked).toArray();
   }
 
-  /** Sixteen bytes, as a journal key is. */
   static String key(int account) {
-    return "acct:" + padded(Integer.toString(account), 11);
+    return new String(Accounts.key(account), StandardCharsets.US_ASCII);
   }
 
   String run() {
@@ -61,7 +60,7 @@ final class Script {
   }
 
   long openingBalance(int account) {
-    return new SplittableRandom(balanceSeed + account).nextInt(MOST_OPENING_BALANCE + 1);
+    return Accounts.openingBalance(balanceSeed, account);
   }
 
   String id(long number) {

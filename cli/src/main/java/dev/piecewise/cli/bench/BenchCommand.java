@@ -5,6 +5,7 @@ import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.LedgerKeys;
 import dev.piecewise.cli.cluster.LocalCluster;
 import dev.piecewise.cli.cluster.ScratchCluster;
 import dev.piecewise.cli.cluster.ShapeOptions;
@@ -13,6 +14,7 @@ import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.cli.cluster.TargetOptions;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -89,6 +91,11 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean reuse;
 
   @Option(
+      names = "--loaded",
+      description = "The accounts are as up --load-ledger left them, so it need not open them.")
+  private boolean loaded;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description =
@@ -135,7 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (drill.blows.contains(Blow.KILL_COORDINATOR)) {
           shape.wantCoordinator();
         }
-        LocalCluster cluster = scratch.up(shape.orElse(12, 256));
+        loaded = true;
+        KeySource keys = Exit.onBadInput(() -> new LedgerKeys(accounts));
+        LocalCluster cluster = scratch.up(shape.orElse(12, 256), Optional.of(keys));
         report = run(cluster.config(), Optional.of(cluster), traffic);
       }
     }
@@ -176,10 +185,13 @@ public final class BenchCommand implements Callable<Integer> {
     Skew skew = Exit.onBadInput(() -> Twist.skew(twists, zipf, rate));
     Ledger ledger =
         Exit.onBadInput(() -> new Ledger(survey.forClients(), accounts, skew, chosenSeed));
-    progress("%s %,d accounts...".formatted(reuse ? "Reading" : "Opening", accounts));
     if (reuse) {
+      progress("Reading %,d accounts...".formatted(accounts));
       ledger.adoptAccounts();
+    } else if (loaded) {
+      ledger.adoptFoundingBalances();
     } else {
+      progress("Opening %,d accounts...".formatted(accounts));
       ledger.openAccounts();
     }
 

@@ -1,7 +1,9 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.StoreNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -85,7 +87,7 @@ public record ClusterFolder(Path path) {
   }
 
   /** Makes a new cluster here, where there is none. */
-  void found(ClusterConfig config) throws IOException {
+  void found(ClusterConfig config, Optional<KeySource> keys) throws IOException {
     Path intent = path.resolve("founding.json");
     if (Files.exists(intent)) {
       for (int node = 0; node < Folders.readConfig(intent).nodes().size(); node++) {
@@ -100,9 +102,14 @@ public record ClusterFolder(Path path) {
       }
     }
     Folders.writeConfig(intent, config);
-    IntStream.range(0, config.nodes().size())
-        .parallel()
-        .forEach(node -> StoreNode.found(config, node, data(node)));
+    Path scratch = path.resolve(Cargo.SCRATCH);
+    Folders.erase(scratch);
+    try (Cargo cargo =
+        keys.map(it -> Cargo.pack(config, config.founders(), it, scratch)).orElse(null)) {
+      IntStream.range(0, config.nodes().size())
+          .parallel()
+          .forEach(node -> StoreNode.found(config, node, data(node), Optional.ofNullable(cargo)));
+    }
     Folders.rename(intent, configFile());
   }
 }

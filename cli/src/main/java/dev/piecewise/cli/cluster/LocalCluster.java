@@ -2,7 +2,9 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
+import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,14 +44,20 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /** Founds a cluster or resumes the one that is there, and returns once every shard serves. */
-  static LocalCluster up(ClusterFolder folder, ShapeOptions shape, Tenure tenure)
+  static LocalCluster up(
+      ClusterFolder folder, ShapeOptions shape, Optional<KeySource> keys, Tenure tenure)
       throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       Optional<ClusterConfig> before = folder.config();
-      var cluster = new LocalCluster(folder, shape.applyTo(before), tenure);
+      ClusterConfig shaped = shape.applyTo(before);
+      String name = keys.map(it -> Cargo.nameFor(shaped.name(), it)).orElse(shaped.name());
+      var cluster = new LocalCluster(folder, shaped.named(name), tenure);
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
-        folder.found(cluster.config);
+        folder.found(cluster.config, keys);
+      } else if (!name.equals(shaped.name())) {
+        throw new Exit(
+            Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
         if (cluster.ids().stream().anyMatch(id -> cluster.process(id).isPresent())) {
           throw new Exit(

@@ -2,14 +2,17 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.Keeper;
+import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.StoreNode;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ArgGroup;
@@ -58,6 +61,7 @@ public final class NodeCommand implements Callable<Integer> {
   private Description description;
 
   @Mixin private TuningOptions tuning;
+  @Mixin private LoadOptions load;
 
   private static final class Description {
     @Option(names = "--config", paramLabel = "FILE", description = "The cluster, as JSON.")
@@ -122,8 +126,13 @@ public final class NodeCommand implements Callable<Integer> {
                 .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
     Member self = Exit.onBadInput(() -> config.node(id));
     var out = spec.commandLine().getOut();
+    if (!found && load.source().isPresent()) {
+      throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
+    }
     if (found) {
-      StoreNode.found(config, id, data);
+      try (Cargo cargo = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
+        StoreNode.found(config, id, data, Optional.ofNullable(cargo));
+      }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
@@ -143,6 +152,17 @@ public final class NodeCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return Exit.HELD;
+  }
+
+  private Cargo pack(ClusterConfig config, int id, KeySource keys) {
+    String name = Cargo.nameFor(config.name(), keys);
+    if (!name.equals(config.name())) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "to be founded with these keys, the cluster must be named " + name + " on every node.");
+    }
+    StoreNode.requireEmpty(data);
+    return Cargo.pack(config, List.of(id), keys, data.resolve(Cargo.SCRATCH));
   }
 
   private ClusterConfig described() {

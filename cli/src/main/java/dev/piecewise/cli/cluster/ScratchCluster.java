@@ -1,9 +1,11 @@
 package dev.piecewise.cli.cluster;
 
+import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * A local cluster that lasts for one command. Ctrl-C leaves nothing behind, and kill -9 only the
@@ -20,7 +22,12 @@ public final class ScratchCluster implements AutoCloseable {
   }
 
   public LocalCluster up(ShapeOptions shape) throws IOException, InterruptedException {
-    return LocalCluster.up(folder, shape, LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES);
+    return up(shape, Optional.empty());
+  }
+
+  public LocalCluster up(ShapeOptions shape, Optional<KeySource> keys)
+      throws IOException, InterruptedException {
+    return LocalCluster.up(folder, shape, keys, LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES);
   }
 
   @Override

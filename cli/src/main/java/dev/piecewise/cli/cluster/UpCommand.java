@@ -20,11 +20,12 @@ public final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private FolderOption where;
   @Mixin private ShapeOptions shape;
+  @Mixin private LoadOptions load;
 
   @Override
   public Integer call() throws Exception {
     LocalCluster cluster =
-        LocalCluster.up(where.folder(), shape, LocalCluster.Tenure.UNTIL_STOPPED);
+        LocalCluster.up(where.folder(), shape, load.source(), LocalCluster.Tenure.UNTIL_STOPPED);
     ClusterConfig config = cluster.config();
     spec.commandLine()
         .getOut()

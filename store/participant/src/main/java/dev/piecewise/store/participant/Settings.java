@@ -20,6 +20,8 @@ public record Settings(
   /** In production, whatever the retention time. */
   public static final int GENERATIONS_KEPT = 4;
 
+  static final int INLINE_BYTES = 1_024;
+
   /**
    * The bounds on every queue.
    *
@@ -79,7 +81,7 @@ public record Settings(
 
   public static Settings production(Duration retention) {
     return new Settings(
-        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, 1_024),
+        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(30),

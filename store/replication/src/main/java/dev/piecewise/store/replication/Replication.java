@@ -26,6 +26,15 @@ public final class Replication {
     return StoredLog.foundingRows(members);
   }
 
+  /**
+   * The same for founders whose clients all hold the same state, at position 1. It is what they
+   * would have if a first leader had committed one command, and all had saved and forgotten it.
+   */
+  public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
+    var base = new Entry.Mark(2, 1, 1, Membership.of(members));
+    return Map.of(StoredLog.BASE, base, StoredLog.LAST, base.index(), Standing.TERM, base.term());
+  }
+
   /** The term on a replica's disk. */
   public static long termIn(Map<Bytes, Object> rows) {
     return Standing.termIn(rows::get);

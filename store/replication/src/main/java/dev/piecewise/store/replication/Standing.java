@@ -17,7 +17,7 @@ import java.util.function.Function;
  * at most once in each.
  */
 final class Standing {
-  private static final Bytes TERM = Bytes.of("term");
+  static final Bytes TERM = Bytes.of("term");
 
   private final int node;
   private final long incarnation;

@@ -18,8 +18,8 @@ import java.util.function.Function;
 final class StoredLog {
   private static final Bytes COMMANDS = Bytes.of("c");
   private static final Bytes MARKS = Bytes.of("m");
-  private static final Bytes BASE = Bytes.of("base");
-  private static final Bytes LAST = Bytes.of("last");
+  static final Bytes BASE = Bytes.of("base");
+  static final Bytes LAST = Bytes.of("last");
   private static final Bytes FLOOR = Bytes.of("floor");
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */

@@ -132,6 +132,10 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
     return withNodes(updated);
   }
 
+  public ClusterConfig named(String other) {
+    return new ClusterConfig(other, shards, nodes, tuning);
+  }
+
   public ClusterConfig withNodes(List<Member> others) {
     return new ClusterConfig(name, shards, others, tuning);
   }

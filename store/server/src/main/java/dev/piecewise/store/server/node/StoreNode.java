@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,9 +58,12 @@ public final class StoreNode implements AutoCloseable {
    * Makes an empty folder that of a founder. Nothing else does: were a node to found its shards
    * whenever it had none, erased folders could outvote the last good one with an empty store.
    */
-  public static void found(ClusterConfig config, int id, Path folder) {
+  public static void found(ClusterConfig config, int id, Path folder, Optional<Cargo> cargo) {
     if (config.node(id).joined()) {
       throw new StartRefused("Node " + id + " joined later, and founds nothing.");
+    }
+    if (cargo.isEmpty() && Cargo.isNeededBy(config)) {
+      throw new StartRefused("This cluster's name says that it is founded with keys: load them.");
     }
     requireEmpty(folder);
     try (var founder = new StoreNode(config, id, folder, settings -> settings)) {
@@ -67,9 +71,14 @@ public final class StoreNode implements AutoCloseable {
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
         if (group.members().contains(id)) {
+          String name = Group.nameOf(group.id());
+          Optional<Path> table = cargo.flatMap(it -> it.tableOf(group.id()));
+          table.ifPresent(file -> founder.node.prepare(Table.REPLICA.at(id, name), file));
           founder.node.prepare(
-              Log.REPLICA.at(id, Group.nameOf(group.id())),
-              Replication.foundingRows(group.members()));
+              Log.REPLICA.at(id, name),
+              table.isPresent()
+                  ? Replication.rowsAfterFirstCommand(group.members())
+                  : Replication.foundingRows(group.members()));
         }
       }
     }
@@ -153,12 +162,13 @@ public final class StoreNode implements AutoCloseable {
         .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));
   }
 
-  private static void requireEmpty(Path folder) {
+  public static void requireEmpty(Path folder) {
     if (!Files.exists(folder)) {
       return;
     }
     try (var entries = Files.list(folder)) {
-      if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+      if (entries.anyMatch(
+          entry -> !entry.endsWith("lost+found") && !entry.endsWith(Cargo.SCRATCH))) {
         throw new StartRefused(
             folder + " is not empty: erase it first, but only if its cluster has never served.");
       }

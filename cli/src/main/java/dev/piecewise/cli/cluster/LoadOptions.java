@@ -1,0 +1,36 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.CommandFiles;
+import dev.piecewise.store.server.node.KeySource;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The flags that give a new cluster its first keys. */
+final class LoadOptions {
+  @Option(
+      names = "--load",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          "Founds the cluster with the keys in these files, which are read side by side. They hold"
+              + " SET commands, inline or as redis-cli --pipe takes them, for each key one.")
+  private List<Path> files;
+
+  @Option(
+      names = "--load-ledger",
+      paramLabel = "N",
+      description = "Founds it with N accounts, for bench --loaded.")
+  private Long accounts;
+
+  Optional<KeySource> source() {
+    if (files != null && accounts != null) {
+      throw new Exit(Exit.BAD_INPUT, "give --load or --load-ledger, not both.");
+    }
+    return files != null
+        ? Optional.of(new CommandFiles(files))
+        : Optional.ofNullable(accounts).map(count -> Exit.onBadInput(() -> new LedgerKeys(count)));
+  }
+}

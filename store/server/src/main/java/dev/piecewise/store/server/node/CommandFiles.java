@@ -1,0 +1,88 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.Limits;
+import dev.piecewise.store.server.resp.Request;
+import dev.piecewise.store.server.resp.RequestReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Files of {@code SET key value} commands, as {@code redis-cli --pipe} takes them. */
+public record CommandFiles(List<Path> files) implements KeySource {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** Follows each file. If it does not come out as a command of its own, the file was cut short. */
+  private static final Bytes LAST_WORD = Bytes.of("end-of-file");
+
+  public CommandFiles {
+    files = List.copyOf(files);
+  }
+
+  @Override
+  public String digest() throws IOException {
+    MessageDigest digest = sha256();
+    for (Path file : files) {
+      try (var bytes = new DigestInputStream(Files.newInputStream(file), digest)) {
+        bytes.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+    return HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES);
+  }
+
+  @Override
+  public int parts() {
+    return files.size();
+  }
+
+  @Override
+  public void read(int part, BiConsumer<Bytes, Bytes> taker) throws IOException {
+    Path file = files.get(part);
+    var reader = new RequestReader();
+    long commands = 0;
+    try (InputStream in = Files.newInputStream(file)) {
+      for (byte[] chunk = in.readNBytes(CHUNK_BYTES);
+          chunk.length > 0;
+          chunk = in.readNBytes(CHUNK_BYTES)) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
+        for (Request request; (request = reader.next(bytes)) != null; ) {
+          commands++;
+          if (!(request instanceof Request.Words(List<Bytes> words)) || !isSet(words)) {
+            throw new IOException(
+                "command %d of %s is not SET with a key of up to 1 KiB and a value of up to 1 MiB"
+                    .formatted(commands, file));
+          }
+          taker.accept(words.get(1), words.get(2));
+        }
+      }
+    }
+    Request last = reader.next(Unpooled.wrappedBuffer(LAST_WORD.concat(Bytes.of("\n")).unwrap()));
+    if (!new Request.Words(List.of(LAST_WORD)).equals(last)) {
+      throw new IOException(file + " ends within a command");
+    }
+  }
+
+  private static boolean isSet(List<Bytes> words) {
+    return words.size() == 3
+        && words.getFirst().utf8().equalsIgnoreCase("SET")
+        && words.get(1).length() <= Limits.KEY_BYTES;
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

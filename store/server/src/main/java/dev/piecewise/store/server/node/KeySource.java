@@ -1,0 +1,17 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.machine.Bytes;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+
+/** The keys that a cluster is founded with, in any order, each once. */
+public interface KeySource {
+  /** Sixteen hexadecimal digits, which are the same only for the same keys and values. */
+  String digest() throws IOException;
+
+  /** How many parts can be read side by side. */
+  int parts();
+
+  /** Gives each key of a part, with its value. */
+  void read(int part, BiConsumer<Bytes, Bytes> taker) throws IOException;
+}
