@@ -13,7 +13,6 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,9 +95,7 @@ record Door(Rows rows, Tellers tellers) {
 
   /** From {@code TXN id SET account balance SET ...}. */
   private CompletableFuture<Boolean> openAccounts(List<String> words) {
-    var balances =
-        new TreeMap<String, Object>(
-            Comparator.comparing(rows::primaryOf).thenComparing(Comparator.naturalOrder()));
+    var balances = new TreeMap<String, Object>(rows.serverByServer());
     for (int at = 2; at < words.size(); at += 3) {
       balances.put(words.get(at + 1), Long.valueOf(words.get(at + 2)));
     }

@@ -4,11 +4,13 @@ import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.Traffic;
+import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.cli.bench.BenchReport;
 import dev.piecewise.cli.bench.Costs;
+import dev.piecewise.cli.bench.LadderReport;
 import dev.piecewise.cli.cluster.Folders;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Usage;
@@ -16,9 +18,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
@@ -40,11 +41,6 @@ import picocli.CommandLine.Spec;
 public final class IgniteBench implements Callable<Integer> {
   /** Only so that the pairs of accounts are drawn as for {@code bench}. */
   private static final int SHARDS = 256;
-
-  private static final int TRANSFERS_PER_SECOND_FOR_A_LANE = 8_000;
-
-  /** A run of rates ends at the first whose median wait is this long. */
-  private static final double SWAMPED_MS = 1_000;
 
   @Spec private CommandSpec spec;
 
@@ -73,7 +69,7 @@ public final class IgniteBench implements Callable<Integer> {
   @Option(names = "--under", paramLabel = "DIR", description = "Where its folder is made.")
   private Path parent = Folders.home();
 
-  @Option(names = "--json", description = "Prints a JSON document for each rate.")
+  @Option(names = "--json", description = "Prints one JSON document.")
   private boolean json;
 
   @Mixin private Settings settings;
@@ -95,86 +91,66 @@ public final class IgniteBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var reports = new ArrayList<BenchReport>();
+    LadderReport report;
     try (var members = new Members(parent)) {
       progress("Starting Ignite...");
       members.start(settings, spec.commandLine().getParseResult().originalArgs());
+      progress("Primed at %,d transfers/s, in closed loop.".formatted(members.primedPerSecond()));
       var cluster = new Cluster(settings.doorAddresses(), slot -> slot * SHARDS / Cluster.SLOTS);
       var ledger = new Ledger(cluster, accounts, zipf, seed);
       progress("Opening %,d accounts...".formatted(accounts));
       ledger.openAccounts();
-      for (int rate : rates) {
-        progress("Offering %,d transfers/s...".formatted(rate));
-        reports.add(
-            measure(ledger, members, rate, reports.isEmpty() ? warmUp : Duration.ofSeconds(2)));
-        if (reports.getLast().figures().all().p50Ms() > SWAMPED_MS) {
-          break;
-        }
-      }
-    }
-    print(reports, spec.commandLine().getOut());
-    return reports.stream().allMatch(BenchReport::auditPassed) ? Exit.HELD : Exit.FAILED;
-  }
-
-  private BenchReport measure(Ledger ledger, Members members, int rate, Duration rising)
-      throws IOException, InterruptedException {
-    int lanes = Math.ceilDiv(rate, TRANSFERS_PER_SECOND_FOR_A_LANE);
-    try (Load load = ledger.offer(new Traffic(rate, rising, time, lanes, connections))) {
-      load.awaitWarmUp();
-      List<Usage> before = members.usage();
-      Figures figures = load.await();
-      Costs costs = costs(before, members.usage(), figures.committed());
+      var first = new Traffic(rates.getFirst(), warmUp, time, 1, connections);
+      var steps = LadderReport.climb(traffic -> measure(ledger, members, traffic), first, rates);
+      progress("Auditing...");
+      Verdict audit = ledger.audit();
       var setting =
           new BenchReport.Setting(
-              settings.processes(), settings.partitions, accounts, zipf, seed, rate, List.of());
-      var audit = ledger.audit();
-      return new BenchReport(
-          setting,
-          figures.committedPerSecond(),
-          figures.withinLimits(),
-          audit.passed(),
-          figures,
-          new TreeMap<>(),
-          costs,
-          audit);
+              settings.processes(),
+              settings.partitions,
+              accounts,
+              zipf,
+              seed,
+              rates.getFirst(),
+              List.of());
+      report = new LadderReport(setting, audit.passed(), steps, audit);
     }
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(report));
+    } else {
+      report.print(out);
+    }
+    return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
 
-  private static Costs costs(List<Usage> before, List<Usage> after, long commits) {
-    return new Costs(
-        1e3 * (sum(after, Usage::cpuMillis) - sum(before, Usage::cpuMillis)) / commits,
-        (double) (sum(after, Usage::writtenBytes) - sum(before, Usage::writtenBytes)) / commits,
-        sum(after, Usage::residentBytes),
-        after.stream().mapToLong(Usage::peakResidentBytes).max().orElseThrow(),
-        0,
-        0);
+  private LadderReport.Step measure(Ledger ledger, Members members, Traffic traffic)
+      throws IOException, InterruptedException {
+    progress("Offering %,.0f transfers/s...".formatted(traffic.transfersPerSecond()));
+    try (Load load = ledger.offer(traffic)) {
+      load.awaitWarmUp();
+      List<Usage> before = members.usage();
+      Usage loadBefore = Usage.of(ProcessHandle.current());
+      Figures figures = load.await();
+      List<Usage> after = members.usage();
+      Usage loadAfter = Usage.of(ProcessHandle.current());
+      double commits = (double) figures.committed();
+      var costs =
+          new Costs(
+              1e3 * (sum(after, Usage::cpuMillis) - sum(before, Usage::cpuMillis)) / commits,
+              1e3 * (loadAfter.cpuMillis() - loadBefore.cpuMillis()) / commits,
+              (sum(after, Usage::writtenBytes) - sum(before, Usage::writtenBytes)) / commits,
+              sum(after, Usage::residentBytes),
+              after.stream().mapToLong(Usage::peakResidentBytes).max().orElseThrow(),
+              0,
+              0,
+              Map.of());
+      return new LadderReport.Step(traffic, figures, costs);
+    }
   }
 
   private static long sum(List<Usage> processes, ToLongFunction<Usage> counter) {
     return processes.stream().mapToLong(counter).sum();
-  }
-
-  private void print(List<BenchReport> reports, PrintWriter out) {
-    if (json) {
-      reports.forEach(report -> out.println(Json.write(report)));
-      return;
-    }
-    reports.forEach(report -> report.print(out));
-    out.printf("%noffered committed     p50     p99  hottest   p99.9  CPU us  limits  audit%n");
-    for (BenchReport report : reports) {
-      Figures figures = report.figures();
-      out.printf(
-          "%7.0f %9.0f %7.1f %7.1f %8.1f %7.1f %7.0f  %-6s  %s%n",
-          report.setting().offeredPerSecond(),
-          report.committedPerSecond(),
-          figures.all().p50Ms(),
-          figures.all().p99Ms(),
-          figures.worstOfHottest().p99Ms(),
-          figures.all().p999Ms(),
-          report.costs().cpuMicrosPerCommit(),
-          report.withinLimits() ? "within" : "missed",
-          report.auditPassed() ? "passed" : "FAILED");
-    }
   }
 
   private void progress(String line) {

@@ -23,6 +23,8 @@ final class Member {
     Rows rows = join(process, folder, settings);
     var tellers = new Tellers(rows, settings);
     if (settings.hasDoor(process)) {
+      long rate = Priming.run(process, rows, tellers, settings);
+      Files.writeString(Members.primedFile(folder, process), Long.toString(rate));
       new Door(rows, tellers).open(settings.door(process));
     }
     Files.createFile(Members.readyFile(folder, process));

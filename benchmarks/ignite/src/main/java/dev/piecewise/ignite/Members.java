@@ -15,7 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The processes of one run, and their folder. Ctrl-C leaves neither behind. */
 final class Members implements AutoCloseable {
-  private static final Duration TIME_TO_START = Duration.ofMinutes(3);
+  private static final Duration TIME_TO_START = Duration.ofMinutes(10);
 
   private static final List<String> JAVA_OPTIONS =
       List.of(
@@ -59,6 +59,20 @@ final class Members implements AutoCloseable {
 
   static Path readyFile(Path folder, int process) {
     return folder.resolve(process + ".ready");
+  }
+
+  static Path primedFile(Path folder, int process) {
+    return folder.resolve(process + ".primed");
+  }
+
+  /** What all the doors together managed in closed loop, which is a quick guide for tuning. */
+  long primedPerSecond() throws IOException {
+    long total = 0;
+    for (int process = 0; process < processes.size(); process++) {
+      Path file = primedFile(folder, process);
+      total += Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
+    }
+    return total;
   }
 
   void start(Settings settings, List<String> arguments) throws IOException, InterruptedException {

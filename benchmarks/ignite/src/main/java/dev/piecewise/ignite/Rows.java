@@ -5,6 +5,7 @@ import static org.apache.ignite.transactions.TransactionConcurrency.PESSIMISTIC;
 import static org.apache.ignite.transactions.TransactionIsolation.REPEATABLE_READ;
 import static org.apache.ignite.transactions.TransactionIsolation.SERIALIZABLE;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,6 +27,10 @@ interface Rows {
 
   /** Sorting keys by this first lets a transaction lock all those of one server at once. */
   long primaryOf(String key);
+
+  default Comparator<String> serverByServer() {
+    return Comparator.comparing(this::primaryOf).thenComparing(Comparator.naturalOrder());
+  }
 
   /** On a server, or on a client that has joined the cluster. */
   record Thick(Ignite ignite, IgniteCache<String, Object> cache, boolean optimistic)

@@ -38,7 +38,7 @@ final class Settings {
   Client client = Client.EMBEDDED;
 
   @Option(names = "--doors", description = "Processes that take requests.")
-  int doors = 3;
+  int doors = 1;
 
   @Option(names = "--threads", description = "Transactions in progress at each door.")
   int threads = 32;
@@ -72,6 +72,9 @@ final class Settings {
 
   @Option(names = "--sync-delay", description = "Added to each sync.", defaultValue = "0ms")
   Duration syncDelay;
+
+  @Option(names = "--priming", description = "Closed-loop load, for the JIT.", defaultValue = "45s")
+  Duration priming;
 
   @Option(names = "--java", description = "An option for the JVMs, in place of G1.")
   List<String> javaOptions = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");

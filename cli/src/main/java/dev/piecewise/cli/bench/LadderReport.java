@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The result of {@code bench} at several rates, one after the other, with one audit. */
-record LadderReport(
+public record LadderReport(
     BenchReport.Setting setting, boolean auditPassed, List<Step> steps, Verdict audit)
     implements Report {
   /** The warm-up of each step but the first, at most. */
@@ -19,40 +19,58 @@ record LadderReport(
   /** With a median beyond this the cluster is behind for good, and higher rates say nothing new. */
   private static final double HOPELESS_MS = 1_000;
 
-  record Step(
+  public record Step(
       int offeredPerSecond,
       double committedPerSecond,
       boolean withinLimits,
       Figures figures,
-      Costs costs) {}
+      Costs costs) {
+    public Step(Traffic traffic, Figures figures, Costs costs) {
+      this(
+          (int) traffic.transfersPerSecond(),
+          figures.committedPerSecond(),
+          figures.withinLimits(),
+          figures,
+          costs);
+    }
+  }
+
+  /** Offers one step's load to whatever is being measured. */
+  public interface Meter {
+    Step measure(Traffic traffic) throws IOException, InterruptedException;
+  }
 
   static LadderReport climb(Run run, Traffic first, List<Integer> rates)
       throws IOException, InterruptedException {
-    var steps = new ArrayList<Step>();
-    for (int rate : rates) {
-      run.progress().accept("Offering %,d transfers/s...".formatted(rate));
-      Duration warmUp =
-          steps.isEmpty() || first.warmUp().compareTo(RAMP) < 0 ? first.warmUp() : RAMP;
-      int lanes = Run.lanesFor(rate, first.habits());
-      Run.Measured measured =
-          run.measure(
-              new Traffic(
-                  rate, warmUp, first.measured(), lanes, first.connections(), first.habits()));
-      Figures figures = measured.figures();
-      steps.add(
-          new Step(
-              rate,
-              figures.committedPerSecond(),
-              figures.withinLimits(),
-              figures,
-              measured.costs()));
-      if (figures.all().p50Ms() > HOPELESS_MS) {
-        break;
-      }
-    }
+    Meter meter =
+        traffic -> {
+          run.progress()
+              .accept("Offering %,.0f transfers/s...".formatted(traffic.transfersPerSecond()));
+          Run.Measured measured = run.measure(traffic);
+          return new Step(traffic, measured.figures(), measured.costs());
+        };
+    List<Step> steps = climb(meter, first, rates);
     run.progress().accept("Auditing...");
     Verdict audit = run.ledger().audit();
     return new LadderReport(run.setting(), audit.passed(), steps, audit);
+  }
+
+  public static List<Step> climb(Meter meter, Traffic first, List<Integer> rates)
+      throws IOException, InterruptedException {
+    var steps = new ArrayList<Step>();
+    for (int rate : rates) {
+      Duration warmUp =
+          steps.isEmpty() || first.warmUp().compareTo(RAMP) < 0 ? first.warmUp() : RAMP;
+      int lanes = Run.lanesFor(rate, first.habits());
+      steps.add(
+          meter.measure(
+              new Traffic(
+                  rate, warmUp, first.measured(), lanes, first.connections(), first.habits())));
+      if (steps.getLast().figures.all().p50Ms() > HOPELESS_MS) {
+        break;
+      }
+    }
+    return steps;
   }
 
   @Override
