@@ -17,6 +17,7 @@ final class Leader {
   private final Delivery client;
   private final Peers peers;
   private final Succession succession;
+  private final Understudy understudy;
 
   /** The mark that opens this term. Earlier entries commit only together with it (§3.6.2). */
   private final long openingIndex;
@@ -36,6 +37,7 @@ final class Leader {
     this.client = client;
     peers = new Peers(settings, self, log);
     succession = new Succession(timing.handBackBeats(), self, log, peers);
+    understudy = new Understudy(settings, peers);
     openingIndex = log.lastIndex() + 1;
   }
 
@@ -52,6 +54,7 @@ final class Leader {
   void end(Context context) {
     context.cancel(Reminder.Plain.HEARTBEAT);
     context.cancel(Reminder.Plain.FLUSH);
+    understudy.stopGathering(context);
     peers.all().forEach(peer -> peer.unwatch(context));
   }
 
@@ -106,8 +109,32 @@ final class Leader {
   /** The leader's own sync runs alongside those of its followers (§10.2.1). */
   void flush(Context context) {
     log.sync(context.disk());
+    if (succession.isIdle()) {
+      understudy.gather(context);
+    }
+    pump(context);
+  }
+
+  /** Sends what was held back. */
+  void release(Context context) {
+    if (understudy.stopGathering(context)) {
+      pump(context);
+    }
+  }
+
+  long heldBack() {
+    return understudy.heldBack();
+  }
+
+  private void pump(Context context) {
     Peer.News news = news();
-    peers.all().forEach(peer -> peer.pump(news, context));
+    peers.all().forEach(peer -> pump(peer, news, context));
+  }
+
+  private void pump(Peer peer, Peer.News news, Context context) {
+    if (!understudy.isWaiting(peer)) {
+      peer.pump(news, context);
+    }
   }
 
   void onReply(Raft.Reply reply, Context context) {
@@ -120,8 +147,12 @@ final class Leader {
     if (newSuspect) {
       appendMark(log.members(), context);
     }
-    peer.pump(news(), context);
+    pump(peer, news(), context);
+    long concluded = log.commitIndex() + roundConfirmed;
     advance(context);
+    if (log.commitIndex() + roundConfirmed > concluded && understudy.onDecisive(peer, context)) {
+      pump(context);
+    }
   }
 
   /** Whoever polls has restarted or lost sight of this leader, and need not wait for a beat. */
@@ -140,6 +171,7 @@ final class Leader {
    * can serve nobody meanwhile.
    */
   int beat(Context context) {
+    release(context);
     int successor = client.isWhole() ? succession.preferredIfReady() : succession.deputy();
     if (successor == NOBODY) {
       Peer.News news = news();
@@ -209,10 +241,12 @@ final class Leader {
     long last = log.lastIndex();
     var mark = new Mark(last + 1, self.term(), log.positionAt(last), members);
     log.appendAfter(last, List.of(mark), context.disk());
-    flush(context);
+    understudy.stopGathering(context);
+    log.sync(context.disk());
+    pump(context);
   }
 
   private Peer.News news() {
-    return new Peer.News(peers.forgettable(), round);
+    return new Peer.News(peers.forgettable(), round, roundConfirmed < round);
   }
 }

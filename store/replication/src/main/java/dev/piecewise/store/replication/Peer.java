@@ -7,8 +7,12 @@ import java.util.Optional;
 
 /** A leader's view of another replica: which start of it answers, and whether its word counts. */
 final class Peer {
-  /** What every message from the leader carries. */
-  record News(long forgettable, long round) {}
+  /**
+   * What every message from the leader carries.
+   *
+   * @param awaited whether the round still needs answers, each of which costs a message
+   */
+  record News(long forgettable, long round, boolean awaited) {}
 
   private final ReplicationSettings settings;
   private final Standing self;
@@ -43,6 +47,10 @@ final class Peer {
 
   long matched() {
     return pipeline.matched();
+  }
+
+  long unsent() {
+    return pipeline.unsent();
   }
 
   long roundAnswered() {
@@ -139,7 +147,7 @@ final class Peer {
     while (pipeline.hasBatch()) {
       append(pipeline.previous(), pipeline.takeBatch(context.disk()), news, context);
     }
-    if (roundSent < news.round() && isReachable()) {
+    if (news.awaited() && roundSent < news.round() && isReachable()) {
       ping(news, context);
     }
   }
@@ -157,7 +165,7 @@ final class Peer {
   private void append(Point previous, List<Entry> entries, News news, Context context) {
     Optional<Long> cleared =
         isTrusted() && !witness.trusted() ? Optional.of(witness.incarnation()) : Optional.empty();
-    roundSent = news.round();
+    roundSent = news.awaited() ? news.round() : roundSent;
     var append =
         new Raft.Append(
             self.term(),
@@ -166,7 +174,7 @@ final class Peer {
             entries,
             log.commitIndex(),
             news.forgettable(),
-            news.round(),
+            roundSent,
             cleared);
     self.send(node, append, context);
   }

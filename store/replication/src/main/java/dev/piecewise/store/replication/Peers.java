@@ -1,9 +1,9 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** All the replicas that a leader sends to, members or learners, and what they add up to. */
@@ -11,7 +11,10 @@ final class Peers {
   private final ReplicationSettings settings;
   private final Standing self;
   private final StoredLog log;
-  private final TreeMap<Integer, Peer> byNode = new TreeMap<>();
+
+  /** In order of node. */
+  private final List<Peer> all = new ArrayList<>();
+
   private final EntrySizes sizes = new EntrySizes();
 
   Peers(ReplicationSettings settings, Standing self, StoredLog log) {
@@ -22,18 +25,24 @@ final class Peers {
 
   /** The peer on a node, or null. */
   Peer at(int node) {
-    return byNode.get(node);
+    for (int index = 0; index < all.size(); index++) {
+      if (all.get(index).node() == node) {
+        return all.get(index);
+      }
+    }
+    return null;
   }
 
-  Collection<Peer> all() {
-    return byNode.values();
+  List<Peer> all() {
+    return all;
   }
 
   /** Tracks just the members and these learners, which get entries but count for nothing. */
   void track(List<Integer> learners, Context context) {
     for (Peer peer : List.copyOf(all())) {
       if (!log.members().includes(peer.node()) && !learners.contains(peer.node())) {
-        byNode.remove(peer.node()).unwatch(context);
+        all.remove(peer);
+        peer.unwatch(context);
       }
     }
     log.members().everyone().forEach(node -> add(node, context));
@@ -69,8 +78,9 @@ final class Peers {
   }
 
   private void add(int node, Context context) {
-    if (node != self.node() && !byNode.containsKey(node)) {
-      byNode.put(node, new Peer(settings, self, log, node));
+    if (node != self.node() && at(node) == null) {
+      all.add(new Peer(settings, self, log, node));
+      all.sort(Comparator.comparing(Peer::node));
       at(node).watch(context);
     }
   }

@@ -48,6 +48,10 @@ final class Pipeline {
     return !probing && next > index;
   }
 
+  long unsent() {
+    return log.lastIndex() + 1 - next;
+  }
+
   /** Whether the next entries are forgotten, so that only a snapshot will do. */
   boolean needsSnapshot() {
     return next <= log.base().index();

@@ -9,6 +9,8 @@ sealed interface Reminder {
     HEARTBEAT,
     /** The requests that were waiting have been taken, and can go out as one batch. */
     FLUSH,
+    /** The {@link Understudy} has waited long enough. */
+    GATHERED,
     ENTRIES_SYNCED,
     /** A retired replica has durably erased its entries. */
     ERASED

@@ -114,6 +114,7 @@ public final class Replica implements Machine<Object> {
         leader.flush(context);
         leader.advance(context);
       }
+      case Plain.GATHERED -> leader.release(context);
       case Plain.ENTRIES_SYNCED -> onSynced(context);
       case Reminder.FollowerSuspected(int node) -> {
         leader.onSuspected(node);
@@ -167,12 +168,12 @@ public final class Replica implements Machine<Object> {
   private void hear(Raft.Message message, Context context) {
     switch (message) {
       case Raft.Append append -> {
-        if (follow(append.term(), append.leader(), context)) {
+        if (follow(append.term(), append.leader(), append.entries().isEmpty(), context)) {
           follower.onAppend(append, context);
         }
       }
       case Raft.Install install -> {
-        if (follow(install.term(), install.leader(), context)) {
+        if (follow(install.term(), install.leader(), true, context)) {
           client.follow(install.leader(), context);
           follower.onInstall(install.base(), context);
         }
@@ -228,13 +229,20 @@ public final class Replica implements Machine<Object> {
     }
   }
 
-  /** Returns whether the sender is the leader of this replica's term, and is now followed. */
-  private boolean follow(long term, int sender, Context context) {
+  /**
+   * Returns whether the sender is the leader of this replica's term, and is now followed. Beats
+   * come however busy the log is, so entries need not set the timer again.
+   */
+  private boolean follow(long term, int sender, boolean isBeat, Context context) {
     if (term < self.term()) {
       self.send(sender, new Raft.Outdated(self.term()), context);
       return false;
     }
     catchUpWith(term, context);
+    if (isBeat || follower == null) {
+      var patience = settings.timing().patience();
+      context.setTimer(Plain.TIMEOUT, patience, patience.plus(patience.dividedBy(2)));
+    }
     if (follower == null) {
       Require.that(leader == null, "a term has one leader");
       election.end();
@@ -242,8 +250,6 @@ public final class Replica implements Machine<Object> {
       context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
     }
     Require.that(follower.leader() == sender, "a term has one leader");
-    var patience = settings.timing().patience();
-    context.setTimer(Plain.TIMEOUT, patience, patience.plus(patience.dividedBy(2)));
     return true;
   }
 
@@ -325,7 +331,7 @@ public final class Replica implements Machine<Object> {
     if (client.hasSavedMore() && (leader != null || follower != null)) {
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);
     }
-    log.releaseCommitted();
+    log.releaseCommitted(leader != null ? leader.heldBack() : 0);
   }
 
   /** Even a leader may have to fetch: its log can be the best one, though its client's is old. */

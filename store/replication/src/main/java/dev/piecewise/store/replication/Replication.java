@@ -32,7 +32,7 @@ public final class Replication {
    */
   public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
     var base = new Entry.Mark(2, 1, 1, Membership.of(members));
-    return Map.of(StoredLog.BASE, base, StoredLog.LAST, base.index(), Standing.TERM, base.term());
+    return Map.of(StoredLog.BASE, base, Standing.TERM, base.term());
   }
 
   /** The term on a replica's disk. */

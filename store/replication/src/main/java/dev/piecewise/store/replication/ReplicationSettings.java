@@ -8,8 +8,14 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
   /** The timers are slow because they are only a backstop: suspicion of a node is the fast path. */
   public static ReplicationSettings standard() {
     return new ReplicationSettings(
-        new Timing(Duration.ofMillis(500), Duration.ofSeconds(2), Duration.ofMillis(100), 4, 10),
-        new Batching(256, 64 << 10, 16, 4 * Log.PACE),
+        new Timing(
+            Duration.ofMillis(500),
+            Duration.ofSeconds(2),
+            Duration.ofMillis(100),
+            Duration.ofMillis(10),
+            4,
+            10),
+        new Batching(256, 64 << 10, 16, 4 * Log.PACE, 64),
         new Retention(64, 64L << 20, 1L << 30));
   }
 
@@ -43,20 +49,27 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
   /**
    * @param patience how long a follower waits for its leader, before a random extra
    * @param retry the first wait between attempts at election; it doubles up to {@code patience}
+   * @param gathering how long entries are held back from the {@link Understudy}
    * @param silentBeats how many unanswered heartbeats make a follower count as unreachable
    * @param handBackBeats for how many heartbeats the preferred leader must keep up before it is
    *     handed the lead; 0 for never
    */
   public record Timing(
-      Duration heartbeat, Duration patience, Duration retry, int silentBeats, int handBackBeats) {}
+      Duration heartbeat,
+      Duration patience,
+      Duration retry,
+      Duration gathering,
+      int silentBeats,
+      int handBackBeats) {}
 
   /**
    * @param entries the most in one message
    * @param bytes a message takes no more entries once it is this large
    * @param window how many messages of entries may be on their way to one follower
    * @param backlog how many commands may wait for a follower's client; at least {@link Log#PACE}
+   * @param gathered how many entries may be held back from the {@link Understudy}
    */
-  public record Batching(int entries, int bytes, int window, int backlog) {}
+  public record Batching(int entries, int bytes, int window, int backlog, int gathered) {}
 
   /**
    * How long commands are kept once the client has saved them. A follower that needs one that is

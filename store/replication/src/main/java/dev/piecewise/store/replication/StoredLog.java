@@ -19,13 +19,18 @@ final class StoredLog {
   private static final Bytes COMMANDS = Bytes.of("c");
   private static final Bytes MARKS = Bytes.of("m");
   static final Bytes BASE = Bytes.of("base");
-  static final Bytes LAST = Bytes.of("last");
   private static final Bytes FLOOR = Bytes.of("floor");
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
   private final TreeMap<Long, Mark> marks = new TreeMap<>();
 
-  private final TreeMap<Long, Command> recent = new TreeMap<>();
+  /** The first and last of the marks, which nearly every step asks for. */
+  private Mark base;
+
+  private Mark lastMark;
+
+  /** The last entries, in order. */
+  private final List<Entry> recent = new ArrayList<>();
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -41,16 +46,30 @@ final class StoredLog {
   private long commit;
 
   StoredLog(Disk disk) {
-    Mark base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
+    base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
     marks.put(base.index(), base);
     for (var row : disk.scan(key(MARKS, 0), key(MARKS, Long.MAX_VALUE), Integer.MAX_VALUE)) {
       var mark = (Mark) row.value();
       marks.put(mark.index(), mark);
     }
-    last = disk.get(LAST) instanceof Long stored ? stored : 0;
+    lastMark = marks.get(marks.lastKey());
+    last = lastCommandAfter(lastMark.index(), disk);
     floor = (Point) disk.get(FLOOR);
     durable = last;
     commit = base.index();
+  }
+
+  /** Commands have no gaps, so a search finds the end, and no append has to store it. */
+  private static long lastCommandAfter(long index, Disk disk) {
+    long step = 1;
+    while (disk.get(key(COMMANDS, index + step)) != null) {
+      step *= 2;
+    }
+    long end = index + step / 2;
+    for (step /= 4; step > 0; step /= 2) {
+      end += disk.get(key(COMMANDS, end + step)) != null ? step : 0;
+    }
+    return end;
   }
 
   static Map<Bytes, Object> foundingRows(List<Integer> members) {
@@ -72,8 +91,9 @@ final class StoredLog {
     if (last > 0 || floor != null || !members().equals(Membership.UNKNOWN)) {
       return false;
     }
-    marks.put(0L, origin(Membership.of(members)));
-    disk.put(BASE, base());
+    base = origin(Membership.of(members));
+    put(base);
+    disk.put(BASE, base);
     return true;
   }
 
@@ -87,7 +107,6 @@ final class StoredLog {
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
             new Disk.Delete(BASE),
-            new Disk.Delete(LAST),
             new Disk.Put(FLOOR, furthest())));
   }
 
@@ -97,11 +116,11 @@ final class StoredLog {
   }
 
   Mark base() {
-    return marks.get(marks.firstKey());
+    return base;
   }
 
   Mark lastMark() {
-    return marks.get(marks.lastKey());
+    return lastMark;
   }
 
   /** Members take effect when they are appended, not when they commit (§4.1). */
@@ -156,8 +175,12 @@ final class StoredLog {
 
   Entry entryAt(long index, Disk disk) {
     Require.that(index > base().index() && index <= last, "only stored entries are read");
-    Entry inMemory = recent.containsKey(index) ? recent.get(index) : marks.get(index);
-    return inMemory != null ? inMemory : (Command) disk.get(key(COMMANDS, index));
+    if (last - index < recent.size()) {
+      return recent.get(recent.size() - 1 - (int) (last - index));
+    }
+    return markAt(index).index() == index
+        ? markAt(index)
+        : (Command) disk.get(key(COMMANDS, index));
   }
 
   /** Puts entries after an index, in place of any that are there. */
@@ -168,19 +191,16 @@ final class StoredLog {
     }
     for (Entry entry : entries) {
       last++;
+      recent.add(entry);
       switch (entry) {
-        case Command command -> {
-          recent.put(last, command);
-          changes.add(new Disk.Put(key(COMMANDS, last), command));
-        }
+        case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Mark mark -> {
           Require.that(mark.index() == last, "a mark is stored at its own index");
-          marks.put(last, mark);
+          put(mark);
           changes.add(new Disk.Put(key(MARKS, last), mark));
         }
       }
     }
-    changes.add(new Disk.Put(LAST, last));
     disk.write(changes);
   }
 
@@ -201,10 +221,14 @@ final class StoredLog {
     commit = Math.max(commit, index);
   }
 
-  /** Drops committed commands from memory. A follower that still needs them is served from disk. */
-  void releaseCommitted() {
-    while (!recent.isEmpty() && recent.firstKey() <= commit) {
-      recent.pollFirstEntry();
+  /**
+   * Drops committed entries from memory, apart from so many last ones. A follower that needs others
+   * is served from disk.
+   */
+  void releaseCommitted(long kept) {
+    long surplus = recent.size() - Math.max(kept, last - commit);
+    if (surplus > 0) {
+      recent.subList(0, (int) surplus).clear();
     }
   }
 
@@ -222,13 +246,14 @@ final class StoredLog {
     dropAfter(commit, changes);
     last = base.index();
     commit = last;
-    changes.add(new Disk.Put(LAST, last));
+    recent.clear();
     rebase(base, changes, disk);
   }
 
-  private void rebase(Mark base, List<Disk.Change> changes, Disk disk) {
+  private void rebase(Mark newBase, List<Disk.Change> changes, Disk disk) {
+    base = newBase;
     marks.headMap(base.index()).clear();
-    marks.put(base.index(), base);
+    put(base);
     changes.add(new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, base.index() + 1)));
     changes.add(new Disk.DeleteRange(key(MARKS, 0), key(MARKS, base.index() + 1)));
     changes.add(new Disk.Put(BASE, base));
@@ -237,17 +262,23 @@ final class StoredLog {
 
   private void dropAfter(long index, List<Disk.Change> changes) {
     Require.that(index >= commit, "committed entries are never overwritten");
+    recent.subList((int) Math.max(0, recent.size() - (last - index)), recent.size()).clear();
     last = index;
     durable = Math.min(durable, index);
     syncing.replaceAll(covered -> Math.min(covered, index));
     marks.tailMap(index, false).clear();
-    recent.tailMap(index, false).clear();
+    lastMark = marks.get(marks.lastKey());
     changes.add(new Disk.DeleteRange(key(COMMANDS, index + 1), key(COMMANDS, Long.MAX_VALUE)));
     changes.add(new Disk.DeleteRange(key(MARKS, index + 1), key(MARKS, Long.MAX_VALUE)));
   }
 
+  private void put(Mark mark) {
+    marks.put(mark.index(), mark);
+    lastMark = marks.get(marks.lastKey());
+  }
+
   private Mark markAt(long index) {
-    return marks.floorEntry(index).getValue();
+    return index >= lastMark.index() ? lastMark : marks.floorEntry(index).getValue();
   }
 
   private static Bytes key(Bytes kind, long index) {

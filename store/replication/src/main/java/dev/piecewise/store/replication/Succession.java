@@ -48,6 +48,11 @@ final class Succession {
     steadyBeats = handBackBeats;
   }
 
+  /** Whether no plan depends on how far each follower is. */
+  boolean isIdle() {
+    return wanted.isEmpty() && isSettled();
+  }
+
   /** Whether the client should now be told that it has the members it wanted. */
   boolean isAchieved() {
     return isSettled() && log.members().voters().equals(wanted);

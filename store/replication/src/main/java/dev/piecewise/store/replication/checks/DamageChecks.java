@@ -30,7 +30,7 @@ final class DamageChecks {
 
   private static final Group SLOW =
       Group.ofThree(new Demand(8, 1, 3).atPace(1))
-          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1)));
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, 0)));
 
   private DamageChecks() {}
 

@@ -24,23 +24,24 @@ final class DeepChecks {
   /** A client that is slow to take commands, so that a new leader has to wait for it. */
   private static final Group PACED =
       Group.ofThree(new Demand(12, 12, 8).atPace(1))
-          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1)));
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, 2)));
 
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final Group UNBATCHED =
       Group.ofThree(new Demand(20, 20, 0).atPace(2))
-          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2)));
+          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2, 0)));
 
   private static final Group BUSY =
       Group.ofThree(new Demand(60, 10, 10).atPace(3))
-          .with(Replicas.TINY.with(new Batching(8, 1, 40, 5)).with(new Retention(2, 256, 1024)));
+          .with(Replicas.TINY.with(new Batching(8, 1, 40, 5, 4)).with(new Retention(2, 256, 1024)));
 
   /** Replaces the leader, then two members at once, then shrinks. */
   private static final Group MOVING =
       Group.ofThree(
               new Demand(8, 8, 4)
                   .changing(List.of(List.of(3, 1, 2), List.of(4, 0, 3), List.of(0, 4))))
-          .withSpares(3, 4);
+          .withSpares(3, 4)
+          .with(Replicas.GATHERING);
 
   private static final Group GROWING =
       Group.ofThree(new Demand(12, 24, 0).changing(List.of(List.of(0, 1, 2, 3)))).withSpares(3);
@@ -97,7 +98,7 @@ final class DeepChecks {
         moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
         stormy(PACED.refinement("deep", RESTARTS))
             .reaches("two reigns at once", States::hasTwoReigns)
-            .reachesMark("snapshot installed")
+            .reachesMark("snapshot installed", "understudy answered first")
             .search(onceFounded(STORMY, 3_000, 400)),
         moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
   }

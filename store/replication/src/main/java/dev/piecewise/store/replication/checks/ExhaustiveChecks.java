@@ -60,6 +60,9 @@ final class ExhaustiveChecks {
         changingLeader(ONE_READ.refinement("false-suspicion", EVERY_DISK))
             .reaches("two reigns at once", States::hasTwoReigns)
             .search(onceFounded(CALM.timers(2).inFlight(1))),
+        inTwoTerms(ONE_READ.with(Replicas.GATHERING).refinement("understudy", EVERY_DISK))
+            .reachesMark("understudy answered first")
+            .search(onceFounded(CALM.timers(1))),
         changingLeader(ONE_COMMAND.refinement("any-restart", EVERY_DISK))
             .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
         changingLeader(Group.ofThree(new Demand(0, 0, 0)).progress("founding", OLDER_DISK))

@@ -23,9 +23,13 @@ public final class Replicas {
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
-          new Timing(BEAT, ANY, ANY, 2, 1),
-          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE),
+          new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1),
+          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, 0),
           Retention.NONE);
+
+  /** The same, and an entry or two may be held back from a follower. */
+  static final ReplicationSettings GATHERING =
+      TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, 2));
 
   private Replicas() {}
 
