@@ -82,6 +82,44 @@ class DeepSearchTest {
     violationOf(check.search(Search.deep(once, 2_000, 150)), OPTIONS);
   }
 
+  /**
+   * Polls Bob once in a long while, and takes the very next message for his answer to that poll.
+   */
+  static final class Pollster extends Idle {
+    private static final int BETWEEN_POLLS = 100;
+    private int next;
+
+    record Poll(int number) {}
+
+    @Override
+    public void start(Context context) {
+      context.send(BOB.at(1), new Poll(next));
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      boolean polling = next % BETWEEN_POLLS == 0;
+      if (message.equals(polling ? new Poll(next) : next)) {
+        context.send(BOB.at(1), ++next % BETWEEN_POLLS == 0 ? new Poll(next) : next);
+      } else {
+        Require.that(!polling || !(message instanceof Poll), "an answer is to the latest poll");
+      }
+    }
+  }
+
+  static final class Parrot extends Idle {
+    @Override
+    public void receive(Object message, Context context) {
+      context.send(ALICE.at(0), message);
+    }
+  }
+
+  @Test
+  void anOldAnswerComesJustWhenANewOneIsAwaited() {
+    Search few = Search.deep(Bounds.standard().duplicates(100), 60, 500, Search.Strategy.PCT);
+    violationOf(between(Pollster::new, Parrot::new).faults(Faults.lossy()).search(few), OPTIONS);
+  }
+
   private static Check telling(int secret) {
     return Check.named("test")
         .of(bob(() -> new Teller(secret)))

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,53 @@ class ProgressTest {
             .search(Search.deep(Bounds.standard().timers(0), 10, 10));
     assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.SAMPLED);
     assertThat(violationOf(check.patience(1_000), OPTIONS).detail()).contains("keep time");
+  }
+
+  /** Asks at each beat, and gives up waiting if three beats pass without an answer. */
+  static final class Watcher extends Idle {
+    private int silentBeats;
+    boolean gaveUp;
+
+    @Override
+    public void start(Context context) {
+      remind("beat", context);
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      gaveUp |= ++silentBeats == 3;
+      context.send(BOB.at(1), "well?");
+      context.setTimer("beat", Duration.ofSeconds(1));
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      silentBeats = 0;
+    }
+  }
+
+  @Test
+  void noFalseTimeoutCuresAStallHoweverLongTheWalk() {
+    Check check =
+        between(Watcher::new, () -> new Answerer(0, 0))
+            .finishes("it gives up", view -> view.only(Watcher.class).gaveUp)
+            .patience(10_000)
+            .search(Search.deep(Bounds.standard().timers(0), 3, 10));
+    assertThat(violationOf(check, OPTIONS).kind()).isEqualTo(Violation.Kind.PROGRESS);
+  }
+
+  @Test
+  void aCrashComesAlsoAfterAllWorkIsDone() {
+    Check check =
+        between(() -> new Asker(true), () -> new Answerer(100, 1))
+            .faults(Faults.lossy().crashing(Crash.INTACT_DISK).onNodes(1))
+            .finishes(
+                "Bob has agreed",
+                view ->
+                    view.only(Asker.class).answered && view.only(Answerer.class).refusalsLeft == 0)
+            .patience(2_000)
+            .search(Search.deep(Bounds.standard().crashes(1).timers(0), 200, 10));
+    assertThat(violationOf(check, OPTIONS).kind()).isEqualTo(Violation.Kind.PROGRESS);
   }
 
   @Test

@@ -61,8 +61,9 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
   }
 
   private void requireKeepsOut(Composition other) {
+    Set<Interface<?>> theirs = other.exported();
     for (Scope.Hiding hiding : hidings) {
-      if (other.exported().contains(hiding.face())) {
+      if (theirs.contains(hiding.face())) {
         throw new CompositionError(
             "Interface %s is private to %s, but %s binds it in public. Hide it there too, or rename"
                 + " one of them.",
@@ -80,17 +81,19 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
             "%s and %s have different interfaces that are both called %s. Give one another name.",
             mine.name(), theirs.name(), face);
       }
-      boolean siblings =
-          mine.addresses().findAny().isPresent()
-              && theirs.addresses().findAny().isPresent()
-              && mine.addresses().noneMatch(theirs::claims);
-      if (theirs.binding(face) != null && !siblings) {
+      if (theirs.binding(face) != null && !areSiblings(mine, theirs)) {
         throw new CompositionError(
             "Interface %s is bound by both %s and %s. Rename it in one, or start them at different"
                 + " nodes or names.",
             face, mine.name(), theirs.name());
       }
     }
+  }
+
+  private static boolean areSiblings(Part mine, Part theirs) {
+    return mine.addresses().findAny().isPresent()
+        && theirs.addresses().findAny().isPresent()
+        && mine.addresses().noneMatch(theirs::claims);
   }
 
   public Composition hide(List<Interface<?>> faces) {

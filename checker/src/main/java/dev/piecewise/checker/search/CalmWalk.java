@@ -23,6 +23,12 @@ final class CalmWalk {
   /** The chance that a timer fires although something else could happen. */
   static final double HASTE = 0.02;
 
+  /**
+   * A timer that keeps time overtakes only messages that have gone on for so many steps. Otherwise
+   * a long walk would always come to a false timeout, and to the election that cures its stall.
+   */
+  private static final int STEPS_BEFORE_HASTE = 50;
+
   /** Real timers are a little late, which keeps two with one period from marching in step. */
   private static final double LATENESS = 0.1;
 
@@ -32,6 +38,7 @@ final class CalmWalk {
   private final List<Ready> ready = new ArrayList<>();
   private final IdentityHashMap<Reaction.Timer, Double> deadlines = new IdentityHashMap<>();
   private double now;
+  private int stepsSinceTimer;
 
   CalmWalk(World world, SplittableRandom random) {
     this.world = world;
@@ -66,7 +73,7 @@ final class CalmWalk {
     }
     if (atOnce > 0) {
       ready.removeIf(each -> each.input.calm() == Input.Calm.WHEN_IDLE);
-    } else if (timers < ready.size() && (timers == 0 || random.nextDouble() > HASTE)) {
+    } else if (timers < ready.size() && (timers == 0 || !isHasty())) {
       ready.removeIf(each -> each.input instanceof Input.Remind);
     } else if (punctual) {
       return firstDue();
@@ -74,7 +81,12 @@ final class CalmWalk {
     return ready.isEmpty() ? null : ready.get(random.nextInt(ready.size()));
   }
 
+  private boolean isHasty() {
+    return (!punctual || ++stepsSinceTimer > STEPS_BEFORE_HASTE) && random.nextDouble() < HASTE;
+  }
+
   private Ready firstDue() {
+    stepsSinceTimer = 0;
     Ready first = null;
     double earliest = Double.MAX_VALUE;
     for (Ready each : ready) {

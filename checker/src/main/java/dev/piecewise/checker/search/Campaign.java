@@ -39,6 +39,9 @@ final class Campaign {
   /** The share of runs that have no faults for a while at first. */
   private static final double SPARED = 0.6;
 
+  private static final double AFTERSHOCK = 0.5;
+  private static final int LONGEST_AFTERSHOCK = 40;
+
   private static final List<Limit> BUDGETS =
       List.of(Limit.CRASHES, Limit.DAMAGED_DISKS, Limit.DUPLICATES, Limit.TIMERS, Limit.MISHAPS);
 
@@ -91,7 +94,9 @@ final class Campaign {
     boolean witnessed = number % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
     History start = owner.starts.get(random.nextInt(owner.starts.size()));
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
-    if (strategies.contains(Strategy.SWARM) && random.nextBoolean()) {
+    // Even chances find a quarter as many hard bugs as the others do.
+    if (strategies.contains(Strategy.SWARM)
+        && random.nextInt(strategy == Strategy.UNIFORM ? 5 : 2) > 0) {
       strategy = Strategy.SWARM;
     }
     var way = new Way(start, start.length(), Spell.NO_NODE);
@@ -181,6 +186,9 @@ final class Campaign {
     do {
       if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
         session.allowance.takeTurn();
+        if (session.allowance.isTimeUp()) {
+          return;
+        }
       }
       session.coverage.visit(world);
       if (steps.taken() != null) {
@@ -197,6 +205,25 @@ final class Campaign {
     world.requireInvariants();
     world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
     Progress.requireToFinish(session, world, random);
+    if (owner.goal == null && !session.check.finishes().isEmpty()) {
+      shakeWhenSettled(world, scheduler);
+    }
+  }
+
+  /**
+   * Spends the crashes that are left on a system at rest. In the midst of a run, other work often
+   * brings about a recovery that would never have begun by itself.
+   */
+  private void shakeWhenSettled(World world, Scheduler scheduler) {
+    while (world.crashes() < bounds.most(Limit.CRASHES) && random.nextDouble() < AFTERSHOCK) {
+      var shock = new RandomRun(world, scheduler, bounds, random);
+      shock.crashNext();
+      int left = (int) Math.pow(LONGEST_AFTERSHOCK, random.nextDouble());
+      while (left > 0 && shock.step()) {
+        left--;
+      }
+      Progress.requireToFinish(session, world, random);
+    }
   }
 
   private void remember(World world, RandomRun steps, Novelty novelty, int origin) {

@@ -26,6 +26,7 @@ public final class Checker {
   private static final int ROUNDS_BEFORE_REPEATING = 5;
   private static final int MORE_ROUNDS_FOR_GOALS = 8;
   private static final int FEW_CAMPAIGNS = 4;
+  private static final int SPARE_TIMERS = 4;
   private static final int SCOUTS = 128;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
@@ -175,6 +176,15 @@ public final class Checker {
     var finder = (Search.Deep) (earlier == null ? stage.finder() : earlier.then());
     var search = new DeepSearch(session, finder, starts, stage.goal(), wanted);
     search.run();
+    int timers = finder.bounds().most(Bounds.Limit.TIMERS);
+    if (search.found().isEmpty() && timers < SPARE_TIMERS) {
+      // A harmless change may leave to a heartbeat what was done at once, and the start is no
+      // worse.
+      Bounds patient = finder.bounds().timers(SPARE_TIMERS);
+      var again = new Search.Deep(patient, finder.runs(), finder.stepsEach(), finder.strategies());
+      search = new DeepSearch(session, again, starts, stage.goal(), wanted);
+      search.run();
+    }
     if (search.found().isEmpty()) {
       session.allowance.requireTime();
       throw new Counterexample(neverReaches(List.of(stage.goal().name())), List.of());

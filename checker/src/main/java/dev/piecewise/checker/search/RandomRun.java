@@ -11,6 +11,7 @@ import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.world.Delivered;
 import dev.piecewise.checker.world.Ready;
 import dev.piecewise.checker.world.World;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ final class RandomRun {
 
   private boolean crashIsDue;
   private int sparedUntil;
+
+  /** Late copies that arrive before all else. */
+  private final ArrayDeque<Ready> pressing = new ArrayDeque<>();
 
   RandomRun(World world, Scheduler scheduler, Bounds bounds, SplittableRandom random) {
     this.world = world;
@@ -57,6 +61,10 @@ final class RandomRun {
     busyNode = node;
     scheduler.notice(node);
     crashIsDue = random.nextInt(5) == 0;
+  }
+
+  void crashNext() {
+    crashIsDue = true;
   }
 
   /** Lets the system get going before anything crashes, or few runs would get far. */
@@ -94,7 +102,8 @@ final class RandomRun {
     } else if (ready.isEmpty()) {
       return false;
     } else {
-      handle(scheduler.pick(ready), crash, weather);
+      Ready copy = pressing.poll();
+      handle(copy != null && ready.contains(copy) ? copy : scheduler.pick(ready), crash, weather);
     }
     return true;
   }
@@ -121,6 +130,13 @@ final class RandomRun {
       busyNode = next.input instanceof Input.Act ? busyNode : next.target.address().node();
       // A crash that found no handler to cut must still come, or quiet runs would have few.
       crashIsDue = crash != null;
+      if (lossy && random.nextDouble() < weather.dejaVu() && mayEcho()) {
+        for (Delivered old : DejaVu.answersTo(next.target.home, world, random)) {
+          if (mayEcho()) {
+            pressing.add(world.echo(old));
+          }
+        }
+      }
     }
   }
 
@@ -147,10 +163,14 @@ final class RandomRun {
             .limit(1 + Integer.numberOfTrailingZeros(random.nextInt()))
             .toList();
     for (Delivered each : burst) {
-      if (affords(Limit.DUPLICATES) && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT)) {
+      if (mayEcho()) {
         world.echo(each);
       }
     }
+  }
+
+  private boolean mayEcho() {
+    return affords(Limit.DUPLICATES) && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT);
   }
 
   private void crash(Input.CrashNode crash) {

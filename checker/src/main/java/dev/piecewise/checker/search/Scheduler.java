@@ -12,14 +12,16 @@ interface Scheduler {
    * How often the network and the nodes fail, as chances for each step.
    *
    * @param echo the chance that a copy turns up of a message that was delivered long ago
+   * @param dejaVu the chance that a machine which asks something again gets the old answers
    * @param cut the share of crashes that fall inside a handler
    */
-  record Weather(double loss, double duplication, double echo, double crash, double cut) {
-    static final Weather FINE = new Weather(0, 0, 0, 0, 0);
+  record Weather(
+      double loss, double duplication, double echo, double dejaVu, double crash, double cut) {
+    static final Weather FINE = new Weather(0, 0, 0, 0, 0, 0);
 
     /** Spreads the budgets evenly over a run of some steps. */
     static Weather mild(Bounds bounds, int steps) {
-      return new Weather(0.02, 0.02, 0, pace(bounds, Limit.CRASHES, steps), 0.3);
+      return new Weather(0.02, 0.02, 0, 0, pace(bounds, Limit.CRASHES, steps), 0.3);
     }
 
     static Weather random(Bounds bounds, int steps, SplittableRandom random) {
@@ -28,8 +30,9 @@ interface Scheduler {
       return new Weather(
           rates[random.nextInt(rates.length)],
           echoes ? 0 : rates[random.nextInt(rates.length)],
-          echoes ? pace(bounds, Limit.DUPLICATES, steps) * Math.pow(2, random.nextInt(-1, 3)) : 0,
-          pace(bounds, Limit.CRASHES, steps) * Math.pow(2, random.nextInt(-1, 3)),
+          echoes ? pace(bounds, Limit.DUPLICATES, steps) * Math.pow(2, random.nextInt(-2, 3)) : 0,
+          random.nextBoolean() ? 0 : random.nextDouble(),
+          pace(bounds, Limit.CRASHES, steps) * Math.pow(2, random.nextInt(-2, 3)),
           random.nextDouble());
     }
 

@@ -17,4 +17,15 @@ public final class Reaction {
 
   /** Its writes and syncs in words, if it was audited. */
   public final List<String> notes = new ArrayList<>(0);
+
+  /** The last message that it sent to another node, or null. */
+  public Envelope lastRemote() {
+    for (int at = emissions.size() - 1; at >= 0; at--) {
+      Envelope envelope = emissions.get(at).envelope();
+      if (envelope != null && envelope.isRemote()) {
+        return envelope;
+      }
+    }
+    return null;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.trace;
 
+import dev.piecewise.checker.step.Envelope;
 import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Reaction;
 import dev.piecewise.checker.step.Step;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -18,6 +20,7 @@ import java.util.stream.Collectors;
  * @param headline the violation that it ends in
  */
 public record Trace(String check, String suite, String headline, List<Entry> entries) {
+  private static final Pattern BREAK = Pattern.compile("\\R");
   static final String INDENT = "      ";
   static final String CHOICES = "choices ";
   static final String CUT = "cut short, with effects done: ";
@@ -45,6 +48,7 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
       String text = oneLine(input);
       int rank =
           possible.stream()
+              .filter(each -> each.getClass() == input.getClass() && mayBeCalled(each, text))
               .distinct()
               .filter(each -> oneLine(each).equals(text))
               .toList()
@@ -55,9 +59,25 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     /** The input that this entry names, if it is possible. */
     public Optional<Input> among(List<Input> possible) {
       return possible.stream()
+          .filter(each -> mayBeCalled(each, input))
           .filter(each -> input.startsWith(nameOf(each, List.of())))
           .filter(each -> nameOf(each, possible).equals(input))
           .findFirst();
+    }
+
+    /** Far cheaper than to print a message, and in a large system thousands are possible. */
+    private static boolean mayBeCalled(Input input, String name) {
+      return switch (input) {
+        case Input.Deliver(var envelope) -> name.startsWith("deliver ") && mayBeIn(envelope, name);
+        case Input.Duplicate(var envelope) ->
+            name.startsWith("deliver a") && mayBeIn(envelope, name);
+        case Input.Lose(var envelope) -> name.startsWith("lose ") && mayBeIn(envelope, name);
+        default -> true;
+      };
+    }
+
+    private static boolean mayBeIn(Envelope envelope, String name) {
+      return name.contains(oneLine(envelope.to()));
     }
 
     public Entry named(String name) {
@@ -65,7 +85,7 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     }
 
     private static String oneLine(Object thing) {
-      return thing.toString().replaceAll("\\R", " ");
+      return BREAK.matcher(thing.toString()).replaceAll(" ");
     }
 
     public String text(int number) {

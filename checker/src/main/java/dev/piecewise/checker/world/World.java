@@ -48,6 +48,7 @@ public final class World extends StateView {
     final Route home;
     Local local;
     final List<Ready> own = new ArrayList<>();
+    int lastQuestion;
 
     /** How each of its timers was last set. No state depends on that. */
     final Map<Object, Reaction.Timer> timers = new HashMap<>();
@@ -111,6 +112,7 @@ public final class World extends StateView {
     for (Resident theirs : original.residents) {
       var resident = new Resident(theirs.home, (Local) locals.get(residents.size()).thaw());
       resident.timers.putAll(theirs.timers);
+      resident.lastQuestion = theirs.lastQuestion;
       byHome.put(resident.home, resident);
       residents.add(resident);
       changed(resident);
@@ -322,7 +324,7 @@ public final class World extends StateView {
       if (input instanceof Input.Deliver) {
         inFlight.consume(message);
         if (message.isRemoteMessage()) {
-          inFlight.delivered.add(new Delivered(message, history.length()));
+          inFlight.delivered.add(new Delivered(message, history.length(), resident.lastQuestion));
         }
       }
     }
@@ -334,6 +336,10 @@ public final class World extends StateView {
       reaction = audit.reaction();
     } else {
       reaction = Activation.run(wiring, resident.home, resident.local, input, choices, false);
+    }
+    Envelope asked = reaction.lastRemote();
+    if (asked != null) {
+      resident.lastQuestion = Delivered.questionOf(asked);
     }
     reaction.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
     changed(resident);
