@@ -14,10 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -29,12 +27,27 @@ import picocli.CommandLine.Spec;
     name = "bugs",
     description = {
       "Plants each catalogued bug in turn, and reports who finds it: the plan, and then the control"
-          + " of check --whole on a small and on a large cluster, each with the same time.",
+          + " of check --whole on clusters of 2, 32 and 256 shards, each with the same time.",
       "Exits with 1 if the plan never finds some bug, a harmless change raises an alarm, or a"
           + " report does not replay."
     })
 public final class BugsCommand implements Callable<Integer> {
-  private static final String LARGE = "whole.large.";
+  /** The control's clusters. The checks of the larger ones have these words in their names. */
+  enum Cluster {
+    SMALL,
+    LARGE,
+    HUGE;
+
+    static Cluster of(String check) {
+      return check.startsWith("whole.large.")
+          ? LARGE
+          : check.startsWith("whole.huge.") ? HUGE : SMALL;
+    }
+  }
+
+  /** A search gets about this much of its threads' time, so a promise of CPU must allow for it. */
+  private static final double BUSY = 0.8;
+
   private static final String ROW = "%-46s %-16s %s";
 
   @Parameters(paramLabel = "NAME", description = "A bug in bugs/, a tag, or a patch file.")
@@ -48,6 +61,15 @@ public final class BugsCommand implements Callable<Integer> {
 
   @Option(names = "--seeds", description = "Searches for each bug. Default: ${DEFAULT-VALUE}.")
   private int seeds = 5;
+
+  @Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
+  private int firstSeed = 1;
+
+  @Option(
+      names = "--clusters",
+      split = ",",
+      description = "For the control. Default: small,large,huge.")
+  private List<Cluster> clusters = List.of(Cluster.values());
 
   @Option(names = "--no-whole", description = "Leave out the control.")
   private boolean noWhole;
@@ -107,21 +129,13 @@ public final class BugsCommand implements Callable<Integer> {
     Path folder = Bugs.newFolder(bug);
     Overlay planted = Bugs.plant(bug, folder.resolve("classes"));
     Score plan = score(bug, "plan", planted, new Trial.Search(checks, time, threads), row);
-    var controls = new ArrayList<Score>();
-    if (!noWhole) {
-      long millis = (long) (1000 * wholeFactor * plan.median(Trial::cpuSeconds) / threads);
-      Duration allowed = Duration.ofMillis(Math.max(millis, time.toMillis()));
-      for (Map.Entry<String, List<String>> cluster : controls().entrySet()) {
-        var search = new Trial.Search(cluster.getValue(), allowed, threads);
-        controls.add(score(bug, cluster.getKey(), planted, search, row));
-      }
-    }
+    List<Score> controls = noWhole ? List.of() : control(bug, planted, plan, row);
     Score whole = controls.stream().min(Score.BEST_FIRST).orElse(null);
     row.put("seeds", seeds)
         .put("found", isHarmless(bug) ? plan.alarms() : plan.found())
         .put("median_seconds", plan.exactMedian(Trial::seconds))
         .put("median_cpu_seconds", plan.exactMedian(Trial::cpuSeconds))
-        .put("whole_found", whole == null ? null : whole.found())
+        .put("whole_found", controls.stream().map(Score::found).max(Long::compare).orElse(null))
         .put(
             "whole_median_cpu_seconds", whole == null ? null : whole.exactMedian(Trial::cpuSeconds))
         .put(
@@ -138,7 +152,7 @@ public final class BugsCommand implements Callable<Integer> {
   private Score score(Patch bug, String who, Overlay planted, Trial.Search search, ObjectNode row)
       throws IOException, InterruptedException {
     var trials = new ArrayList<Trial>();
-    for (int seed = 1; seed <= seeds; seed++) {
+    for (int seed = firstSeed; seed < firstSeed + seeds; seed++) {
       Path folder = Files.createDirectory(planted.folder().resolveSibling(who + "-" + seed));
       trials.add(Trial.run(planted, search, seed, folder));
       trials.getLast().describe(row.withArray("runs").addObject().put("search", who));
@@ -147,17 +161,32 @@ public final class BugsCommand implements Callable<Integer> {
     return new Score(trials);
   }
 
-  /** The control's checks, by the size of their cluster. */
-  private static Map<String, List<String>> controls() {
+  private List<Score> control(Patch bug, Overlay planted, Score plan, ObjectNode row)
+      throws IOException, InterruptedException {
+    double seconds =
+        Math.max(
+            time.toMillis() / 1e3, wholeFactor * plan.median(Trial::cpuSeconds) / threads / BUSY);
+    var scores = new ArrayList<Score>();
+    for (Cluster cluster : clusters) {
+      var search =
+          new Trial.Search(checksOn(cluster), Duration.ofMillis((long) (1000 * seconds)), threads);
+      Score score = score(bug, cluster.name().toLowerCase(Locale.ROOT), planted, search, row);
+      scores.add(score);
+      if (score.found() == seeds) {
+        // Another cluster can now be better only by being sooner.
+        seconds = Math.min(seconds, score.median(Trial::seconds));
+      }
+    }
+    return scores;
+  }
+
+  private static List<String> checksOn(Cluster cluster) {
     return Suite.all().stream()
         .flatMap(suite -> suite.checks().stream())
         .filter(check -> check.occasion() == Check.Occasion.CONTROL)
         .map(Check::name)
-        .collect(
-            Collectors.groupingBy(
-                name -> name.startsWith(LARGE) ? "large" : "small",
-                TreeMap::new,
-                Collectors.toList()));
+        .filter(name -> Cluster.of(name) == cluster)
+        .toList();
   }
 
   private static boolean isHarmless(Patch bug) {

@@ -7,9 +7,10 @@ import java.util.function.ToDoubleFunction;
 
 /** How one way of searching did on one bug, over all seeds. */
 record Score(List<Trial> trials) {
-  /** The better comes first. */
+  /** The lower median comes first, or if both are unknown, the more finds. */
   static final Comparator<Score> BEST_FIRST =
-      Comparator.comparingLong((Score score) -> -score.found())
+      Comparator.comparing(Score::medianIsAMiss)
+          .thenComparingLong(score -> score.medianIsAMiss() ? -score.found() : 0)
           .thenComparingDouble(score -> score.median(Trial::cpuSeconds));
 
   /** A report counts only if it replays. */
