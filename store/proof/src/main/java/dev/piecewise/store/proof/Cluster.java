@@ -19,6 +19,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.coordinator.checks.Coordinators;
+import dev.piecewise.store.coordinator.checks.HonestDecisions;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.participant.checks.Participants;
@@ -29,6 +30,7 @@ import dev.piecewise.store.table.checks.RealTables;
 import dev.piecewise.store.table.checks.SavedClaims;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,18 +43,18 @@ enum Cluster {
   ON_LOG_MODELS,
 
   /** The control's large cluster: 32 shards on 6 nodes, three of which have clients. */
-  LARGE;
+  LARGE,
+
+  /** As large as the one that is benchmarked: 256 shards on 12 nodes. */
+  HUGE;
 
   static final List<Integer> NODES = List.of(0, 1, 2);
   static final List<Ref<Store.Request>> COORDINATORS =
       NODES.stream().map(Store.COORDINATOR::at).toList();
   static final ShardMap MAP = ShardMap.even(List.of(NODES, List.of(1, 2, 0)));
 
-  private static final ShardMap LARGE_MAP =
-      ShardMap.even(
-          IntStream.range(0, 32)
-              .mapToObj(shard -> List.of(shard % 6, (shard + 1) % 6, (shard + 3) % 6))
-              .toList());
+  private static final ShardMap LARGE_MAP = spread(32, 6);
+  private static final ShardMap HUGE_MAP = spread(256, 12);
 
   /** A node that never returns is, for safety, one that is slow to start. */
   static final Faults FAULTS =
@@ -69,8 +71,9 @@ enum Cluster {
             .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing)
             .invariant("the log hears only of durable positions", SavedClaims::areTrue);
     return switch (this) {
-      case ALL_REAL, LARGE ->
+      case ALL_REAL, LARGE, HUGE ->
           Invariants.addTo(check, this::logsIn)
+              .invariant("a replica holds what it claims to", AppliedLog::disksAreAsClaimed)
               .within(clients.watchedBy("repairs", Repairs::new))
               .damageOnlyWhen(
                   "the last damaged disk is repaired", it -> Repairs.areDone(it, map()));
@@ -80,8 +83,16 @@ enum Cluster {
 
   /** The store, with each layer held to its own promises, and only its coordinators showing. */
   Piece store() {
-    Piece shards = map().owners().stream().map(this::shard).reduce(Piece::and).orElseThrow();
+    Map<Boolean, List<ShardMap.Owner>> watched =
+        map().owners().stream().collect(Collectors.partitioningBy(this::isWatched));
+    Piece shards = watched.get(true).stream().map(this::shard).reduce(Piece::and).orElseThrow();
+    if (!watched.get(false).isEmpty()) {
+      shards =
+          shards.and(
+              Bystanders.of(map(), watched.get(false), RealTables.tiny(COMMANDS_BETWEEN_SAVES)));
+    }
     return Coordinators.real(COORDINATORS, map(), Coordinators.PATIENT)
+        .watchedBy("honest decisions", HonestDecisions::new)
         .and(Shards.promising(shards, Map.of()))
         .hide(
             Shard.REPLICA,
@@ -93,18 +104,30 @@ enum Cluster {
   }
 
   private ShardMap map() {
-    return this == LARGE ? LARGE_MAP : MAP;
+    return switch (this) {
+      case ALL_REAL, ON_LOG_MODELS -> MAP;
+      case LARGE -> LARGE_MAP;
+      case HUGE -> HUGE_MAP;
+    };
+  }
+
+  private static ShardMap spread(int shards, int nodes) {
+    return ShardMap.even(
+        IntStream.range(0, shards)
+            .mapToObj(shard -> List.of(shard % nodes, (shard + 1) % nodes, (shard + 3) % nodes))
+            .toList());
   }
 
   private List<List<Replica>> logsIn(View view) {
     return map().ranges().stream()
-        .map(ShardMap.Range::owner)
-        .map(
-            owner ->
-                owner.nodes().stream()
-                    .map(node -> view.at(Log.REPLICA.at(node, owner.name()), Replica.class))
-                    .filter(replica -> replica != null && replica.hasStarted())
-                    .toList())
+        .map(range -> started(view, range.owner().name(), range.owner().nodes()))
+        .toList();
+  }
+
+  static List<Replica> started(View view, String log, List<Integer> nodes) {
+    return nodes.stream()
+        .map(node -> view.at(Log.REPLICA.at(node, log), Replica.class))
+        .filter(replica -> replica != null && replica.hasStarted())
         .toList();
   }
 
@@ -116,16 +139,19 @@ enum Cluster {
     Piece replicas =
         RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(COMMANDS_BETWEEN_SAVES));
     Piece table =
-        isWatched(owner)
-            ? Tables.promising(
-                RealTables.stacked(
-                    replicas.watchedBy("claims to have saved", SavedClaims::new),
-                    this == ON_LOG_MODELS ? log : Logs.promising(log)),
-                Contents.EMPTY)
-            : RealTables.stacked(replicas, log);
+        Tables.promising(
+            RealTables.stacked(
+                replicas.watchedBy("claims to have saved", SavedClaims::new),
+                this == ON_LOG_MODELS ? log : watched(log, owner)),
+            Contents.EMPTY);
     return Participants.real(map(), owner.shard(), Participants.TIGHT)
         .and(table)
         .hide(Table.REPLICA, Table.CLIENT);
+  }
+
+  private static Piece watched(Piece log, ShardMap.Owner owner) {
+    return Logs.promising(log)
+        .watchedBy("what was applied", () -> new AppliedLog(owner.name(), owner.nodes()));
   }
 
   /** A check has at most 30 monitors. The shards that no request goes to have only invariants. */

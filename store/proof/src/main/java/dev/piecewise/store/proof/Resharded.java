@@ -4,6 +4,7 @@ import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -15,25 +16,20 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
 import dev.piecewise.store.contracts.placement.model.TrueCharts;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyClient;
 import dev.piecewise.store.contracts.store.model.StorePieces;
-import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.coordinator.checks.Coordinators;
-import dev.piecewise.store.participant.Handover;
-import dev.piecewise.store.participant.Participant;
-import dev.piecewise.store.participant.checks.Participants;
+import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.checks.HonestHosts;
 import dev.piecewise.store.placement.checks.Sites;
-import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.store.replication.checks.Replicas;
+import dev.piecewise.store.replication.checks.Invariants;
 import dev.piecewise.store.table.checks.RealTables;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +44,7 @@ final class Resharded {
       Sites.of(4, Cluster.NODES, List.of(Cluster.NODES, List.of(1, 2, 3)));
   private static final int MOST_SHARDS = 6;
   private static final Bounds STORM =
-      Bounds.standard().crashes(3).damagedDisks(2).duplicates(10).mishaps(8).inFlight(120);
+      Bounds.standard().crashes(3).damagedDisks(2).duplicates(100).mishaps(8).inFlight(120);
 
   /** The first split parts two of the workload's keys. A node loses a shard and gets it back. */
   private static final List<Change> CHANGES =
@@ -65,11 +61,24 @@ final class Resharded {
   static List<Check> checks() {
     return List.of(
         promises("store.resharding", Sites.CALM).search(Search.deep(STORM, 12, 20_000)),
-        promises("whole.resharding", Sites.RESTLESS)
+        withInvariants(promises("whole.resharding", Sites.RESTLESS))
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
-        progress().control());
+        withInvariants(progress()).control());
+  }
+
+  private static Check withInvariants(Check check) {
+    return Invariants.addTo(check, Resharded::logsIn)
+        .invariant("nobody waits for nothing", Books::nobodyWaitsForNothing);
+  }
+
+  /** Only groups at rest: while members change, those that have left hold what they please. */
+  private static List<List<Replica>> logsIn(View view) {
+    return view.only(TrueCharts.class).latest().groups().stream()
+        .filter(group -> group.task().isEmpty())
+        .map(group -> Cluster.started(view, Group.nameOf(group.id()), group.members()))
+        .toList();
   }
 
   private static Check promises(String name, PlacementSettings.Patience patience) {
@@ -86,6 +95,7 @@ final class Resharded {
 
   private static Check progress() {
     return check("whole.resharding-progress", store(Sites.CALM).and(clients()))
+        .patience(100_000)
         .finishes(
             "every change and request has its outcome, and each node runs just its replicas",
             view ->
@@ -123,7 +133,7 @@ final class Resharded {
             .and(
                 StorePieces.promising(coordinators, false)
                     .watchedBy("the service's promises", ServicePromises::new));
-    return Placements.promising(all, SITES.founding());
+    return Placements.promising(all, SITES.founding()).watchedBy("honest hosts", HonestHosts::new);
   }
 
   private static List<Ref<ShardMap>> readersOn(int node) {
@@ -131,16 +141,7 @@ final class Resharded {
   }
 
   private static Piece participants() {
-    ShardMap map = SITES.founding().map();
-    Piece piece =
-        Piece.real("participant")
-            .bind(
-                self -> new Participant(map, Group.idOf(self.name()), Participants.TIGHT),
-                Shard.REPLICA,
-                Fellow.SHARD,
-                Resharding.SHARD,
-                Handover.PEER,
-                Table.CLIENT);
+    Piece piece = Bystanders.participants(SITES.founding().map());
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
       for (int node : SITES.nodes()) {
         piece = piece.reserve(Shard.at(node, shard), Map.of());
@@ -154,8 +155,7 @@ final class Resharded {
   }
 
   private static Piece logs() {
-    Piece piece =
-        Piece.real("replication").bind(_ -> new Replica(Replicas.TINY), Log.REPLICA, Raft.PEER);
+    Piece piece = Bystanders.logs();
     for (Group group : SITES.founding().groups()) {
       for (int node : group.members()) {
         piece =

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 final class Together {
   private static final int WINDOW = 3;
   private static final Bounds STORM =
-      Bounds.standard().crashes(6).damagedDisks(4).duplicates(16).mishaps(16).inFlight(80);
+      Bounds.standard().crashes(6).damagedDisks(4).duplicates(100).mishaps(16).inFlight(80);
   private static final Map<Bytes, Cell> KEYS = Map.of(A, Cell.ABSENT, B, Cell.ABSENT);
 
   private static final Habits REDIS_CLIENT =
@@ -66,7 +66,8 @@ final class Together {
 
   /** What {@code --whole} runs. No model stands in for anything; two serve as the judge. */
   static List<Check> controls() {
-    return Stream.of(promises(), serializable(), redis(), anything(), progress(), large())
+    return Stream.of(
+            promises(), rows(), serializable(), redis(), anything(), progress(), large(), huge())
         .map(Check::control)
         .toList();
   }
@@ -77,6 +78,14 @@ final class Together {
         .search(Search.deep(STORM, 2_000, 5_000));
   }
 
+  /** This invariant makes a step five times as dear, so only one of the controls has it. */
+  private static Check rows() {
+    return tallied("whole.rows", ALL_REAL)
+        .invariant("no row is behind its table's position", AppliedLog::noRowIsBehind)
+        .reachesMark("table copied")
+        .search(Search.deep(STORM, 40, 3_000));
+  }
+
   /**
    * One crash here is a crash in 16 logs at once, but it takes thousands of steps to found them.
    */
@@ -85,6 +94,13 @@ final class Together {
         .reaches("a crash", view -> view.crashes() > 0)
         .reachesMark("answered Committed")
         .search(Search.deep(STORM.inFlight(2_000), 8, 20_000));
+  }
+
+  /** Most of a run goes to founding the logs. */
+  private static Check huge() {
+    return tallied("whole.huge.promises", Cluster.HUGE)
+        .reachesMark("elected")
+        .search(Search.deep(STORM.inFlight(20_000), 1, 60_000, Search.Strategy.SWARM));
   }
 
   private static Check tallied(String name, Cluster cluster) {

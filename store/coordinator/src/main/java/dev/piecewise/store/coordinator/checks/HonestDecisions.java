@@ -15,7 +15,7 @@ import java.util.Objects;
  * What coordinators promise to shards, and what the shards' own checks assume of them: a name is
  * used for one attempt only, and a decision follows from the votes that were heard.
  */
-final class HonestDecisions implements Monitor {
+public final class HonestDecisions implements Monitor {
   private record PartName(Attempt attempt, int slot) {}
 
   /** The first prepare of each attempt. */

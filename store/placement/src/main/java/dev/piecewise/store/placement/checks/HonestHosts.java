@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * The two halves of what a host's {@code ready} promises the directory. Breaking either erases a
  * needed replica only after two more moves, which is more than a search can be trusted to find.
  */
-final class HonestHosts implements Monitor {
+public final class HonestHosts implements Monitor {
   /** For each node, the highest epoch that any of its starts has been ready for. */
   private final TreeMap<Integer, Long> promised = new TreeMap<>();
 

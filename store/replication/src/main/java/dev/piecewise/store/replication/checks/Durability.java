@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * What must be on the disks. The rule for suspects hides any one replica's forgetfulness, so a
  * missing sync does no visible harm until a second fault. These show it at once.
  */
-final class Durability {
+public final class Durability {
   private Durability() {}
 
   static Check addTo(Check check) {
@@ -26,8 +26,13 @@ final class Durability {
   }
 
   private static boolean isSynced(View view, ReplicaStatus replica) {
+    return isSynced(view, Group.NAME, replica);
+  }
+
+  /** Whether what a replica of some log counts as synced is on its disk. */
+  public static boolean isSynced(View view, String log, ReplicaStatus replica) {
     long index = replica.durableIndex();
-    Ref<?> address = address(replica.node());
+    Ref<?> address = Log.REPLICA.at(replica.node(), log);
     return index <= replica.baseIndex()
         || Objects.equals(
             Replication.entryIn(view.disk(address), index),

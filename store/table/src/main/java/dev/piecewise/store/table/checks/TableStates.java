@@ -15,9 +15,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Predicates on real tables that run on the log's model. */
-final class TableStates {
+public final class TableStates {
   private TableStates() {}
 
   /** One replica, beside the commands that it has and has not applied. */
@@ -34,6 +35,10 @@ final class TableStates {
       return keys.stream().filter(key -> !Objects.equals(rows.get(key), exact.get(key))).toList();
     }
 
+    boolean isBehind() {
+      return !oddKeys().stream().allMatch(this::willRewrite);
+    }
+
     boolean willRewrite(Bytes key) {
       return later.stream().flatMap(each -> each.changes().stream()).anyMatch(c -> touches(c, key));
     }
@@ -41,7 +46,13 @@ final class TableStates {
 
   /** The invariant that copying in place rests on. */
   static boolean noRowIsBehind(View view) {
-    return !any(view, replica -> !replica.oddKeys().stream().allMatch(replica::willRewrite));
+    return !any(view, Replica::isBehind);
+  }
+
+  /** The same for the tables on a real log, which has committed these commands. */
+  public static boolean noRowIsBehind(
+      View view, String log, List<Integer> nodes, List<?> committed) {
+    return replicas(view, log, nodes, committed).noneMatch(Replica::isBehind);
   }
 
   static boolean aRowIsAhead(View view) {
@@ -61,21 +72,22 @@ final class TableStates {
   }
 
   private static boolean any(View view, Predicate<Replica> condition) {
-    for (LogModel log : view.all(LogModel.class)) {
-      List<Batch> batches = log.committed().stream().map(Batch.class::cast).toList();
-      for (int node : log.nodes()) {
-        Map<Bytes, Object> disk = view.disk(Table.REPLICA.at(node, log.name()));
-        int position = position(disk);
-        var rows = new TreeMap<>(disk).headMap(Table.END);
-        var replica =
-            new Replica(
-                rows, batches.subList(0, position), batches.subList(position, batches.size()));
-        if (condition.test(replica)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return view.all(LogModel.class).stream()
+        .anyMatch(
+            log -> replicas(view, log.name(), log.nodes(), log.committed()).anyMatch(condition));
+  }
+
+  private static Stream<Replica> replicas(
+      View view, String log, List<Integer> nodes, List<?> committed) {
+    List<Batch> batches = committed.stream().map(Batch.class::cast).toList();
+    return nodes.stream()
+        .map(node -> view.disk(Table.REPLICA.at(node, log)))
+        .map(
+            disk ->
+                new Replica(
+                    new TreeMap<>(disk).headMap(Table.END),
+                    batches.subList(0, position(disk)),
+                    batches.subList(position(disk), batches.size())));
   }
 
   private static boolean touches(Disk.Change change, Bytes key) {
