@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class CoordinatorChecks implements Suite {
   private static final Bounds TIGHT = Bounds.standard().timers(0).mishaps(0).inFlight(6);
   private static final Bounds LOOSE =
-      Bounds.standard().crashes(3).damagedDisks(2).duplicates(6).mishaps(12).inFlight(80);
+      Bounds.standard().crashes(3).damagedDisks(2).duplicates(12).mishaps(12).inFlight(80);
 
   private static final String COMMITTED = "answered Committed";
   private static final String DECLINED = "answered Declined";

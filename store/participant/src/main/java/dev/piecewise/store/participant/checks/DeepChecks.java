@@ -25,7 +25,7 @@ final class DeepChecks {
   private static final Habits MEASURED = new Habits(2, false, true, 2);
 
   private static final Bounds STORMY =
-      Bounds.standard().crashes(3).damagedDisks(1).duplicates(6).mishaps(8);
+      Bounds.standard().crashes(3).damagedDisks(1).duplicates(18).mishaps(8);
 
   private static final int LAST_GENERATION = 3;
 

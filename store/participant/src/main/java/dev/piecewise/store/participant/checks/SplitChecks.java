@@ -30,7 +30,7 @@ final class SplitChecks {
 
   private static final Bounds CALM = Bounds.standard().mishaps(0).timers(0);
   private static final Bounds STORMY =
-      Bounds.standard().crashes(3).damagedDisks(1).duplicates(6).mishaps(8);
+      Bounds.standard().crashes(3).damagedDisks(1).duplicates(18).mishaps(8);
   private static final Bounds BREEZY = STORMY.crashes(1).mishaps(2).timers(20);
 
   private static final String ACROSS = "committed across a split";

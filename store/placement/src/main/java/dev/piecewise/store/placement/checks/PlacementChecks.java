@@ -27,7 +27,7 @@ public final class PlacementChecks implements Suite {
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
   private static final Bounds STORM =
-      Bounds.standard().crashes(4).damagedDisks(3).duplicates(12).mishaps(6).inFlight(40);
+      Bounds.standard().crashes(4).damagedDisks(3).duplicates(40).mishaps(6).inFlight(40);
 
   /** A group of two cannot outlive a member, so repairs need groups of three. */
   private static final Sites LARGE =

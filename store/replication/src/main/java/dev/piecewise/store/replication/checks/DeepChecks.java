@@ -17,7 +17,7 @@ import java.util.List;
 final class DeepChecks {
   private static final Crash[] RESTARTS = {INTACT_DISK, EMPTY_DISK, OLDER_DISK};
   private static final Bounds STORMY =
-      Bounds.standard().crashes(6).damagedDisks(4).duplicates(12).timers(120);
+      Bounds.standard().crashes(6).damagedDisks(4).duplicates(40).timers(120);
 
   private static final Group THREE = Group.ofThree(new Demand(12, 12, 8));
 

@@ -42,7 +42,7 @@ public final class TableChecks implements Suite {
   private static final Faults FAULTS = Faults.lossy().crashing(INTACT_DISK, EMPTY_DISK, OLDER_DISK);
   private static final Bounds SMALL = Bounds.standard().mishaps(1).timers(0).inFlight(1).queued(2);
   private static final Bounds LARGE =
-      Bounds.standard().crashes(4).damagedDisks(3).duplicates(12).mishaps(12);
+      Bounds.standard().crashes(4).damagedDisks(3).duplicates(40).mishaps(12);
 
   @Override
   public List<Check> checks() {
