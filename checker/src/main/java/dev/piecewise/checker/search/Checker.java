@@ -53,7 +53,7 @@ public final class Checker {
     this(check, options, null, () -> {});
   }
 
-  /** A check of an {@link Agenda}, which is told of a violation before its trace is shortened. */
+  /** One of several, whose owner is told of a violation before its trace is shortened. */
   Checker(Check check, Options options, Turns.Share share, Runnable onViolation) {
     this.share = share;
     this.onViolation = onViolation;
@@ -64,7 +64,7 @@ public final class Checker {
   public Result run() {
     try (var crew = new Crew(options)) {
       session = new Session(check, options, crew, new Allowance(options, share));
-      if (share != null && check.search().samples()) {
+      if (isOnAgenda() && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
       Verdict verdict = crew.supervise(this::search);
@@ -94,6 +94,10 @@ public final class Checker {
     }
   }
 
+  private boolean isOnAgenda() {
+    return share != null && options.time() != null;
+  }
+
   private Verdict search() {
     session.allowance.takeTurn();
     Search last = check.search();
@@ -110,7 +114,7 @@ public final class Checker {
       covered.add("from " + starts.size() + " states where " + staged.goal().name());
       last = staged.then();
     }
-    if (share != null) {
+    if (isOnAgenda()) {
       scout(last.bounds(), starts);
     }
     exhaust(last.bounds(), starts);
@@ -306,7 +310,7 @@ public final class Checker {
         storedBytes,
         session.schedules.sum(),
         session.steps.sum(),
-        share == null ? session.allowance.elapsedSeconds() : share.usedSeconds(),
+        isOnAgenda() ? share.usedSeconds() : session.allowance.elapsedSeconds(),
         session.coverage.cutBy(),
         covered.toString(),
         Optional.ofNullable(violation),

@@ -18,7 +18,7 @@ import java.util.TreeSet;
  */
 final class Progress {
   /** So many walks must all fail. One that fails by bad luck is then no alarm. */
-  private static final int WALKS = 8;
+  private static final int WALKS = 3;
 
   private Progress() {}
 

@@ -130,9 +130,9 @@ final class RandomRun {
       busyNode = next.input instanceof Input.Act ? busyNode : next.target.address().node();
       // A crash that found no handler to cut must still come, or quiet runs would have few.
       crashIsDue = crash != null;
-      if (lossy && random.nextDouble() < weather.dejaVu() && mayEcho()) {
+      if (lossy && random.nextDouble() < weather.dejaVu() && mayAnswerAgain()) {
         for (Delivered old : DejaVu.answersTo(next.target.home, world, random)) {
-          if (mayEcho()) {
+          if (mayAnswerAgain()) {
             pressing.add(world.echo(old));
           }
         }
@@ -167,6 +167,11 @@ final class RandomRun {
         world.echo(each);
       }
     }
+  }
+
+  /** Such answers come early and often, and must leave some duplicates for the rest of the run. */
+  private boolean mayAnswerAgain() {
+    return world.spent(Limit.DUPLICATES) < bounds.most(Limit.DUPLICATES) * 0.75 - 1 && mayEcho();
   }
 
   private boolean mayEcho() {

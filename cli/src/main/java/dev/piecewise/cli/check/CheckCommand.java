@@ -14,6 +14,7 @@ import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drift.Slack;
 import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.search.Agenda;
+import dev.piecewise.checker.search.Lineup;
 import dev.piecewise.cli.Exit;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--time",
       description =
           "The time for all checks together, such as 60s. They take turns until it is up, or one is"
-              + " violated. Without it each check runs as declared, one after another.")
+              + " violated. Without it each check runs as declared.")
   private Duration time;
 
   @Option(names = "--keep-going", description = "With --time: go on after a violation.")
@@ -257,20 +258,15 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
-    Options options = options();
-    if (time == null) {
-      Options talkative = options.progress(line -> System.err.println("  " + line));
-      var results = new ArrayList<Result>();
-      for (Catalogue.Entry entry : selected) {
-        results.add(entry.check().run(talkative.suite(entry.suite())));
-        say(results.getLast().report());
-      }
-      return results;
-    }
+    Options options =
+        time == null ? options().progress(line -> System.err.println("  " + line)) : options();
     List<Agenda.Item> items =
         selected.stream()
             .map(entry -> new Agenda.Item(entry.check(), options.suite(entry.suite())))
             .toList();
+    if (time == null) {
+      return Lineup.run(items, threads, result -> say(result.report()));
+    }
     List<Result> results =
         new Agenda(items, threads, timeLeft(), keepGoing, this::noteCost)
             .run(

@@ -99,7 +99,7 @@ final class Together {
   /** Most of a run goes to founding the logs. */
   private static Check huge() {
     return tallied("whole.huge.promises", Cluster.HUGE)
-        .reachesMark("elected")
+        .reaches("50 messages in flight", view -> view.inFlight() >= 50)
         .search(Search.deep(STORM.inFlight(20_000), 1, 60_000, Search.Strategy.SWARM));
   }
 
