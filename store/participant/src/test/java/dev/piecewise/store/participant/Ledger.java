@@ -8,9 +8,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,26 +19,42 @@ import java.util.function.Function;
 final class Ledger {
   private static final int SHARDS = 64;
   private static final int ACCOUNTS = 100_000;
-  private static final double SKEW = 0.99;
+  static final double SKEW = 0.99;
+
+  /** The root mean square of amounts from 1 to 100. */
+  private static final double STEP_DEVIATION = 58;
 
   final SimulatedStore store;
   final long openingMoney;
   long offered;
-  long refused;
-  private final List<Long> waitsMicros = new ArrayList<>();
+
+  /** How far the ranking has moved along the accounts. */
+  int shift;
+
+  private final Waits waits = new Waits();
   private final SplittableRandom random;
   private final double[] cumulativeWeights = new double[ACCOUNTS];
 
   Ledger(long seed) {
+    this(seed, SHARDS, Pace.STEADY, SKEW, 0);
+  }
+
+  /** Begins with the balances that so many seconds of 40,000 transfers might have left. */
+  Ledger(long seed, int shards, Pace pace, double skew, int agedSeconds) {
     random = new SplittableRandom(seed);
     var cells = new HashMap<Bytes, Cell>();
     double weights = 0;
     for (int rank = 0; rank < ACCOUNTS; rank++) {
-      cells.put(account(rank), Cell.ABSENT.holding(Decimal.format(random.nextInt(2_001))));
-      weights += Math.pow(rank + 1, -SKEW);
+      weights += Math.pow(rank + 1, -skew);
       cumulativeWeights[rank] = weights;
     }
-    store = new SimulatedStore(SHARDS, cells, Settings.production(Duration.ofHours(1)));
+    for (int rank = 0; rank < ACCOUNTS; rank++) {
+      double adds = agedSeconds * 80_000 * Math.pow(rank + 1, -skew) / weights;
+      double walk = adds == 0 ? 0 : random.nextGaussian(0, STEP_DEVIATION * Math.sqrt(adds));
+      long balance = Math.abs(random.nextInt(2_001) + (long) walk);
+      cells.put(account(rank), Cell.ABSENT.holding(Decimal.format(balance)));
+    }
+    store = new SimulatedStore(shards, cells, Settings.production(Duration.ofHours(1)), pace);
     openingMoney = money();
   }
 
@@ -48,13 +62,13 @@ final class Ledger {
   void offer(int perSecond, Consumer<Consumer<List<Vote>>> request) {
     for (int count = 0; count < perSecond; count++) {
       offered++;
-      store.simulation.after(random.nextLong(1_000_000), () -> request.accept(stopwatch()));
+      store.simulation.after(random.nextLong(1_000_000), () -> request.accept(stopwatch(waits)));
     }
   }
 
   void transfer(Consumer<List<Vote>> answer) {
     List<Bytes> pair = pairOnTwoShards();
-    long amount = 1L + random.nextInt(100);
+    long amount = amount();
     Part debit = Part.of(new Op.Add(pair.getFirst(), -amount, 0));
     store.transact(List.of(debit, Part.of(new Op.Add(pair.getLast(), amount))), answer);
   }
@@ -80,11 +94,8 @@ final class Ledger {
         pairOnTwoShards().stream().map(key -> Part.of(new Op.Get(key))).toList(), answer);
   }
 
-  /** A request that was refused or never answered counts as infinitely slow. */
   double waitMillis(double quantile) {
-    Collections.sort(waitsMicros);
-    int place = (int) (quantile * (offered - 1));
-    return place < waitsMicros.size() ? waitsMicros.get(place) / 1e3 : Double.POSITIVE_INFINITY;
+    return waits.millis(quantile);
   }
 
   long money() {
@@ -94,18 +105,17 @@ final class Ledger {
         .sum();
   }
 
-  private Consumer<List<Vote>> stopwatch() {
+  Consumer<List<Vote>> stopwatch(Waits kind) {
     long began = store.simulation.nowMicros();
+    kind.offer();
     return votes -> {
-      if (votes.contains(Vote.Refused.BUSY)) {
-        refused++;
-      } else {
-        waitsMicros.add(store.simulation.nowMicros() - began);
+      if (!votes.contains(Vote.Refused.BUSY)) {
+        kind.answer(store.simulation.nowMicros() - began);
       }
     };
   }
 
-  private List<Bytes> pairOnTwoShards() {
+  List<Bytes> pairOnTwoShards() {
     while (true) {
       List<Bytes> pair = List.of(draw(), draw());
       if (store.shardOf(pair.getFirst()) != store.shardOf(pair.getLast())) {
@@ -114,10 +124,18 @@ final class Ledger {
     }
   }
 
-  private Bytes draw() {
+  long amount() {
+    return 1L + random.nextInt(100);
+  }
+
+  Bytes ranked(int rank) {
+    return account((rank + shift) % ACCOUNTS);
+  }
+
+  Bytes draw() {
     double point = random.nextDouble(cumulativeWeights[ACCOUNTS - 1]);
     int found = Arrays.binarySearch(cumulativeWeights, point);
-    return account(found < 0 ? -found - 1 : found);
+    return ranked(found < 0 ? -found - 1 : found);
   }
 
   static Bytes account(int rank) {

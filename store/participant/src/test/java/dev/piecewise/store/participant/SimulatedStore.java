@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 final class SimulatedStore implements Machine<Object> {
   private static final Ref<Shard.Reply> SELF = Shard.CLIENT.at(1_000);
 
-  final Simulation simulation = new Simulation();
+  final Simulation simulation;
   final List<SteadyTable> tables = new ArrayList<>();
 
   /** The hints and the answers to surveys, in the order they came. */
@@ -45,6 +46,7 @@ final class SimulatedStore implements Machine<Object> {
 
   private final ShardMap founding;
   private final Settings settings;
+  private final Pace pace;
   private ShardMap map;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
@@ -59,7 +61,14 @@ final class SimulatedStore implements Machine<Object> {
   }
 
   SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings) {
-    map = ShardMap.even(IntStream.range(0, shards).mapToObj(List::of).toList());
+    this(shards, cells, settings, Pace.STEADY);
+  }
+
+  SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings, Pace pace) {
+    this.pace = pace;
+    simulation = new Simulation(pace);
+    int follower = Simulation.FIRST_FOLLOWER;
+    map = ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(it, follower, follower + 1)).toList());
     founding = map;
     this.settings = settings;
     var own = IntStream.range(0, shards).mapToObj(_ -> new HashMap<Bytes, Cell>()).toList();
@@ -82,6 +91,17 @@ final class SimulatedStore implements Machine<Object> {
 
   int shardOf(Bytes key) {
     return map.ownerOf(Slots.of(key)).shard();
+  }
+
+  /** A transaction's part for each shard. */
+  List<Part> cut(Optional<Part.Claim> claim, List<Op> ops) {
+    var byShard = new LinkedHashMap<Integer, List<Op>>();
+    int claimant = claim.map(it -> shardOf(it.id())).orElse(-1);
+    ops.forEach(op -> byShard.computeIfAbsent(shardOf(op.key()), _ -> new ArrayList<>()).add(op));
+    claim.ifPresent(_ -> byShard.putIfAbsent(claimant, List.of()));
+    var parts = new ArrayList<Part>();
+    byShard.forEach((shard, own) -> parts.add(new Part(claim.filter(_ -> shard == claimant), own)));
+    return parts;
   }
 
   /** Retries conflicts under the same age, and gives the votes of the last attempt. */
@@ -190,7 +210,7 @@ final class SimulatedStore implements Machine<Object> {
 
   private void add(int shard, Map<Bytes, ?> rows) {
     Ref<?> address = Shard.at(shard, shard);
-    tables.add(new SteadyTable(rows));
+    tables.add(new SteadyTable(rows, pace, shard));
     simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
     simulation.add(new Participant(founding, shard, settings), address, Participant.INTERFACES);
   }

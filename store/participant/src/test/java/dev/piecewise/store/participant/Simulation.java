@@ -17,11 +17,11 @@ import java.util.SplittableRandom;
  * what can happen; this says how long queues get when links and commits take what they usually do.
  */
 final class Simulation {
-  /** One way between nodes, with up to half as much again at random. */
-  static final long LINK_MICROS = 500;
-
   /** Between the threads of a node, and for {@link Context#soon}. */
   private static final long HOP_MICROS = 50;
+
+  /** Nodes from this one up hold only followers, which would ignore what they are sent. */
+  static final int FIRST_FOLLOWER = 10_000;
 
   private record Event(long atMicros, long order, Runnable action) {}
 
@@ -33,6 +33,19 @@ final class Simulation {
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMicros;
   private long scheduled;
+  private final Map<Class<?>, Long> sent = new HashMap<>();
+  private final Pace pace;
+
+  /** Between nodes, those to followers included. */
+  long remoteMessages;
+
+  Simulation(Pace pace) {
+    this.pace = pace;
+  }
+
+  long sent(Class<?> kind) {
+    return sent.getOrDefault(kind, 0L);
+  }
 
   void add(Machine<Object> machine, Ref<?> address, Iterable<Interface<?>> faces) {
     var host = new Host(machine, address);
@@ -85,8 +98,11 @@ final class Simulation {
     public <M> void send(Ref<M> to, M message) {
       Host host = hosts.get(to);
       boolean local = to.node() == address.node();
-      long delay = local ? HOP_MICROS : LINK_MICROS + random.nextLong(LINK_MICROS / 2);
-      after(delay, () -> host.machine.receive(message, host));
+      sent.merge(message.getClass(), 1L, Long::sum);
+      remoteMessages += local ? 0 : 1;
+      if (to.node() < FIRST_FOLLOWER) {
+        after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
+      }
     }
 
     @Override

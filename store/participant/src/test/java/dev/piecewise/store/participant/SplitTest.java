@@ -103,7 +103,7 @@ class SplitTest {
   @Test
   void aShardInDoubtFindsAFellowThatHasMovedByAskingWhereItWas() {
     ShardMap founding = ShardMap.even(List.of(List.of(0), List.of(1)));
-    var simulation = new Simulation();
+    var simulation = new Simulation(Pace.STEADY);
     var inDoubt = new Participant(founding, 0, SETTINGS);
     simulation.add(inDoubt, Shard.at(0, 0), Participant.INTERFACES);
     simulation.add(new SteadyTable(Map.of()), Table.REPLICA.at(0, "0"), List.of(Table.REPLICA));

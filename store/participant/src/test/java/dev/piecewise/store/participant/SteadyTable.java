@@ -7,16 +7,26 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** A table that always leads, with a round trip of 1 ms to its followers and a sync of 2 ms. */
+/** A table that always leads, and commits at a given pace. */
 final class SteadyTable implements Machine<Object> {
-  private static final Duration CONFIRMATION = Duration.ofMillis(1);
-  private static final Duration COMMIT = Duration.ofMillis(3);
+  private final Pace pace;
+  private final SplittableRandom random;
+  private final Deque<Table.Write> uncommitted = new ArrayDeque<>();
+
+  /** The writes whose time has come, though that of an earlier one may not have. */
+  private final Set<Long> ripe = new HashSet<>();
 
   final NavigableMap<Bytes, Object> rows;
   long writes;
@@ -30,6 +40,12 @@ final class SteadyTable implements Machine<Object> {
   long mostBytesInAnswer;
 
   SteadyTable(Map<Bytes, ?> rows) {
+    this(rows, Pace.STEADY, 0);
+  }
+
+  SteadyTable(Map<Bytes, ?> rows, Pace pace, long seed) {
+    this.pace = pace;
+    random = new SplittableRandom(seed);
     this.rows = new TreeMap<>(rows);
   }
 
@@ -42,8 +58,11 @@ final class SteadyTable implements Machine<Object> {
   public void receive(Object request, Context context) {
     switch (request) {
       case Table.Write _ when stalled -> {}
-      case Table.Write write -> context.setTimer(write, COMMIT);
-      case Table.Confirm confirm -> context.setTimer(confirm, CONFIRMATION);
+      case Table.Write write -> {
+        uncommitted.add(write);
+        context.setTimer(write.number(), Duration.of(pace.commit(random), ChronoUnit.MICROS));
+      }
+      case Table.Confirm confirm -> context.setTimer(confirm, Duration.of(pace.confirmation(), ChronoUnit.MICROS));
       case Table.Read read ->
           answer(read, read.keys().stream().filter(rows::containsKey).toList(), context);
       case Table.Scan scan -> {
@@ -64,10 +83,14 @@ final class SteadyTable implements Machine<Object> {
 
   @Override
   public void remind(Object request, Context context) {
-    if (request instanceof Table.Write write) {
-      writes++;
-      write.changes().forEach(this::apply);
-      reply(new Table.Written(1, write.number()), context);
+    if (request instanceof Long number) {
+      ripe.add(number);
+      while (!uncommitted.isEmpty() && ripe.remove(uncommitted.getFirst().number())) {
+        Table.Write write = uncommitted.removeFirst();
+        writes++;
+        write.changes().forEach(this::apply);
+        reply(new Table.Written(1, write.number()), context);
+      }
     } else {
       reply(new Table.Confirmed(1, ((Table.Confirm) request).number()), context);
     }
