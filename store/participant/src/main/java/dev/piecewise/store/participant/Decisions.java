@@ -112,6 +112,7 @@ final class Decisions {
     while (freeSeats.remove(seats - 1)) {
       seats--;
     }
+    desk.telling.release(holder.ticket);
     desk.locks.release(holder.ticket);
     desk.admission.finish(holder.ticket);
   }
@@ -128,6 +129,14 @@ final class Decisions {
       boolean commit = holder.stances.values().stream().allMatch(Stance.YES::equals);
       context.mark(commit ? "resolved to commit" : "resolved to abort");
       decide(attempt, commit, context);
+    }
+  }
+
+  /** Someone is about to be told the vote on an attempt, which may hold keys here. */
+  void disclose(Attempt attempt) {
+    Holder holder = holders.get(attempt);
+    if (holder != null) {
+      desk.telling.disclose(holder.ticket);
     }
   }
 
@@ -196,6 +205,7 @@ final class Decisions {
   }
 
   private void askFellows(Holder holder, Context context) {
+    desk.telling.disclose(holder.ticket);
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.patrolsLeft = holder.gap;
     if (!desk.admission.hasRoomToResolve()) {

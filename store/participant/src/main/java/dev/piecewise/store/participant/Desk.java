@@ -13,6 +13,7 @@ final class Desk {
   final Workspace workspace;
   final Keyspace keyspace;
   final Locks locks;
+  final Telling telling;
   final Admission admission;
   final Bodies bodies;
 
@@ -24,6 +25,7 @@ final class Desk {
     workspace = new Workspace(reign, outbox, settings.limits().inlineBytes());
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
     locks = new Locks(workspace, settings.limits().waitersPerKey());
+    telling = new Telling(outbox, locks);
     admission = new Admission(workspace, outbox, settings.limits());
     bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());
   }

@@ -20,6 +20,9 @@ final class Lock {
   /** The oldest first. */
   final List<Party> waiters = new ArrayList<>();
 
+  /** The reads that wait. They take no turn, and keep nobody from voting. */
+  final List<Ticket> glances = new ArrayList<>();
+
   /** What all the holders have in common, while there are any. */
   private Need.Mode mode;
 
@@ -156,7 +159,19 @@ final class Lock {
   }
 
   boolean isIdle() {
-    return holders.isEmpty() && waiters.isEmpty();
+    return holders.isEmpty() && waiters.isEmpty() && glances.isEmpty();
+  }
+
+  /** Whether an attempt may have changed the row without this shard knowing it yet. */
+  boolean isUncertain() {
+    if (mode != Need.Mode.READ) {
+      for (Party holder : holders) {
+        if (holder.ticket().told) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Escrow: an add's worst case is that every other debit commits before it, and no credit. */

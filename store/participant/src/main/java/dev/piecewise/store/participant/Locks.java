@@ -43,13 +43,15 @@ final class Locks {
   }
 
   boolean mayGo(Ticket ticket, long generation) {
-    return mayGo(ticket, generation, null);
+    return ticket.isGlance() ? isCertain(ticket) : mayGo(ticket, generation, null);
   }
 
   /** Returns false, and does nothing, if one of the queues is full. */
   boolean enqueue(Ticket ticket) {
     for (Need need : ticket.needs) {
-      if (isInUse(need.row()) && locks.get(need.row()).waiters.size() >= waitersPerKey) {
+      Lock lock = locks.get(need.row());
+      if (lock != null
+          && (ticket.isGlance() ? lock.glances : lock.waiters).size() >= waitersPerKey) {
         return false;
       }
     }
@@ -57,8 +59,12 @@ final class Locks {
       ticket.rank = youngestHolder(ticket);
     }
     for (Need need : ticket.needs) {
-      lockOf(need).enqueue(new Lock.Party(ticket, need));
-      stirred.add(need.row());
+      if (ticket.isGlance()) {
+        lockOf(need).glances.add(ticket);
+      } else {
+        lockOf(need).enqueue(new Lock.Party(ticket, need));
+        stirred.add(need.row());
+      }
     }
     return true;
   }
@@ -66,7 +72,11 @@ final class Locks {
   void dequeue(Ticket ticket) {
     for (Need need : ticket.needs) {
       Lock lock = lockOf(need);
-      lock.dequeue(new Lock.Party(ticket, need));
+      if (ticket.isGlance()) {
+        lock.glances.remove(ticket);
+      } else {
+        lock.dequeue(new Lock.Party(ticket, need));
+      }
       stir(need.row(), lock);
     }
   }
@@ -84,6 +94,27 @@ final class Locks {
       Lock lock = lockOf(need);
       lock.release(new Lock.Party(ticket, need));
       stir(need.row(), lock);
+    }
+  }
+
+  /** Whether a read waits for one of a holder's rows, and only for attempts that are older. */
+  boolean isBehindRead(Ticket holder) {
+    for (Need need : holder.needs) {
+      if (need.mode() != Need.Mode.READ) {
+        for (Ticket read : lockOf(need).glances) {
+          if (read.rank.isOlderThan(holder.rank)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** A read that has to wait for this holder may not hold back any that are older. */
+  void putReadsBehind(Ticket holder) {
+    for (Need need : holder.needs) {
+      lockOf(need).glances.forEach(read -> read.rank = read.rank.orYounger(holder.rank));
     }
   }
 
@@ -106,6 +137,9 @@ final class Locks {
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
       Lock lock = locks.get(row);
+      if (lock != null && !lock.glances.isEmpty() && !lock.isUncertain()) {
+        List.copyOf(lock.glances).stream().filter(this::isCertain).forEach(grant);
+      }
       if (lock == null || lock.waiters.isEmpty()) {
         continue;
       }
@@ -140,6 +174,16 @@ final class Locks {
     }
   }
 
+  private boolean isCertain(Ticket read) {
+    for (Need need : read.needs) {
+      Lock lock = locks.get(need.row());
+      if (lock != null && lock.isUncertain()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean mayGo(Ticket ticket, long generation, Lock opened) {
     for (Need need : ticket.needs) {
       Lock lock = locks.get(need.row());
@@ -168,7 +212,9 @@ final class Locks {
     Ticket.Rank youngest = Ticket.Rank.OLDEST;
     for (Need need : ticket.needs) {
       for (Lock.Party holder : lockOf(need).holders) {
-        youngest = youngest.isOlderThan(holder.ticket().rank) ? holder.ticket().rank : youngest;
+        if (holder.ticket().told || !ticket.isGlance()) {
+          youngest = youngest.orYounger(holder.ticket().rank);
+        }
       }
     }
     return youngest;
@@ -177,7 +223,7 @@ final class Locks {
   private void stir(Bytes row, Lock lock) {
     if (lock.isIdle()) {
       locks.remove(row);
-    } else if (!lock.waiters.isEmpty()) {
+    } else if (!lock.waiters.isEmpty() || !lock.glances.isEmpty()) {
       stirred.add(row);
     }
   }

@@ -26,12 +26,19 @@ final class Outbox {
   private final long reign;
   private final int batchBytes;
   private final Deque<Round> sent = new ArrayDeque<>();
+  private final Deque<Answer> answers = new ArrayDeque<>();
   private Round open = new Round();
   private long writesSent;
   private long writesDone;
   private long confirmsSent;
   private long confirmsDone;
   private int letters;
+
+  /** The last write whose loss would make a read's answer wrong. */
+  private long writeForReads;
+
+  private long confirmForReads;
+
   private long bytes;
 
   private record Letter<M>(Ref<M> to, M message) {
@@ -40,6 +47,9 @@ final class Outbox {
     }
   }
 
+  /** A read's answer, with the write and the confirmation that it waits for. */
+  private record Answer(Letter<?> letter, int bytes, long write, long confirm) {}
+
   /** One trip to the table, with what is sent after it. */
   private static final class Round {
     /** Only the last change to each row: a hot key is written once for many attempts. */
@@ -47,6 +57,7 @@ final class Outbox {
 
     final List<Letter<?>> letters = new ArrayList<>();
     boolean needsProof;
+    boolean hurried;
     long bytes;
     long write;
     long confirm;
@@ -114,9 +125,43 @@ final class Outbox {
     sendOnceDurable(to, message);
   }
 
+  /**
+   * For a read of rows. It need not wait for the votes that it has passed, nor for the decisions
+   * that it shows, which any later leader would find again. So it seldom waits for a sync.
+   */
+  void answerRead(Ref<Shard.Reply> to, Shard.Voted answer) {
+    boolean provedByWrite = writeForReads > writesSent;
+    open.hurried |= provedByWrite;
+    int weight = answer.vote().resultBytes();
+    long confirm = provedByWrite ? 0 : confirmsSent + 1;
+    answers.add(new Answer(new Letter<>(to, answer), weight, writeForReads, confirm));
+    confirmForReads = Math.max(confirmForReads, confirm);
+    bytes += weight;
+  }
+
+  /** Notes that the changes so far show in reads, and would be lost with this reign. */
+  void keepReadsBehind() {
+    writeForReads = hasUnsentChanges() ? nextWrite() : writesSent;
+  }
+
+  boolean owesConfirm() {
+    return confirmForReads > confirmsSent;
+  }
+
+  void confirmReads(Context context) {
+    if (owesConfirm()) {
+      context.send(context.self(Table.REPLICA), new Table.Confirm(reign, ++confirmsSent));
+    }
+  }
+
+  /** Notes that someone waits for the changes so far. */
+  void hurry() {
+    open.hurried = true;
+  }
+
   /** Whether someone waits for the next round. Changes alone can wait for company. */
   boolean isUrgent() {
-    return !open.letters.isEmpty();
+    return open.hurried || !open.letters.isEmpty();
   }
 
   boolean hasUnsentChanges() {
@@ -124,7 +169,7 @@ final class Outbox {
   }
 
   int heldMessages() {
-    return letters;
+    return letters + answers.size();
   }
 
   long heldBytes() {
@@ -182,6 +227,13 @@ final class Outbox {
       round.letters.forEach(letter -> letter.send(context));
       letters -= round.letters.size();
       bytes -= round.bytes;
+    }
+    while (!answers.isEmpty()
+        && answers.getFirst().write() <= writesDone
+        && answers.getFirst().confirm() <= confirmsDone) {
+      Answer answer = answers.removeFirst();
+      answer.letter().send(context);
+      bytes -= answer.bytes();
     }
   }
 

@@ -152,6 +152,7 @@ final class Reign {
 
   void written(long number, Context context) {
     Map<Bytes, Disk.Change> changes = desk.outbox.written(number, context);
+    desk.telling.written(number, context);
     desk.workspace.written(number, changes.keySet());
     splitting.written(number, changes.values());
     moving.written(number, context);
@@ -181,7 +182,7 @@ final class Reign {
       case SEND_BATCHES -> sendBatches(context);
       case PATROL -> patrol(context);
       case FORGET_VOTES -> forgetting.periodEnded(context);
-      case GROW_OLDER -> aging.orElseThrow().growOlder(context);
+      case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitting.askForPage(context);
       case RESEND_PARCEL -> splitting.overdue(context);
@@ -254,7 +255,10 @@ final class Reign {
     switch (task) {
       case Ticket ticket -> voting.consider(ticket, context);
       case Task.Challenge challenge -> voting.challenge(challenge, context);
-      case Task.Expiry expiry -> aging.orElseThrow().expire(expiry, context);
+      case Task.Expiry expiry -> {
+        aging.orElseThrow().expire(expiry, context);
+        desk.outbox.keepReadsBehind();
+      }
       case Task.Recovery recovery -> {
         decisions.recover(recovery, context);
         recoveriesLeft--;
@@ -317,6 +321,14 @@ final class Reign {
     if (desk.outbox.isUrgent()) {
       desk.outbox.flush(context);
     }
+    desk.outbox.confirmReads(context);
+  }
+
+  /** A version of the new generation would hide the writes of the votes from the last. */
+  private void growOlder(Context context) {
+    aging.orElseThrow().growOlder(context);
+    desk.telling.discloseAll();
+    desk.outbox.keepReadsBehind();
   }
 
   private void patrol(Context context) {
@@ -341,7 +353,10 @@ final class Reign {
       forgetting.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
     }
-    if (!batchesDue && (desk.workspace.hasRowsToLoad() || desk.outbox.isUrgent())) {
+    if (!batchesDue
+        && (desk.workspace.hasRowsToLoad()
+            || desk.outbox.isUrgent()
+            || desk.outbox.owesConfirm())) {
       batchesDue = true;
       context.soon(Reminder.SEND_BATCHES);
     }

@@ -186,6 +186,8 @@ final class Splitting {
     desk.estate.give(new ShardMap.Range(slots, courier.child(), courier.label().epoch()));
     desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
     courier.send(changes, true, context);
+    // The child will tell its votes without asking who reads here.
+    desk.telling.discloseAll();
     voting.turnAwayStrays(context);
     decisions.hurryStrays(context);
   }

@@ -24,6 +24,10 @@ final class Ticket implements Task {
       return byAge != 0 ? byAge : attempt.compareTo(other.attempt);
     }
 
+    Rank orYounger(Rank other) {
+      return isOlderThan(other) ? other : this;
+    }
+
     boolean isOlderThan(Rank other) {
       return compareTo(other) < 0;
     }
@@ -47,6 +51,9 @@ final class Ticket implements Task {
 
   /** Whether it has been found holding keys that an older ticket needs. */
   boolean wounded;
+
+  /** False only while it holds keys and nobody else can know its vote. See {@link Telling}. */
+  boolean told = true;
 
   private Ticket(
       Attempt attempt, Rank rank, List<Integer> slots, Part part, Ref<Shard.Reply> client) {
@@ -90,6 +97,11 @@ final class Ticket implements Task {
 
   boolean isRead() {
     return slots.isEmpty();
+  }
+
+  /** Whether it goes before the untold votes. A look at an id is meant to wait for its twin. */
+  boolean isGlance() {
+    return isRead() && part.claim().isEmpty();
   }
 
   /** Only such a ticket holds its keys. Any other is done the moment that it gets them. */

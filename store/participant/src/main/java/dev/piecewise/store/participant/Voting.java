@@ -20,6 +20,7 @@ final class Voting {
   private final Estate estate;
   private final Keyspace keyspace;
   private final Locks locks;
+  private final Telling telling;
   private final Decisions decisions;
   private final Forgetting forgetting;
   private final Admission admission;
@@ -36,6 +37,7 @@ final class Voting {
     estate = desk.estate;
     keyspace = desk.keyspace;
     locks = desk.locks;
+    telling = desk.telling;
     admission = desk.admission;
     bodies = desk.bodies;
     this.decisions = decisions;
@@ -125,6 +127,7 @@ final class Voting {
         keyspace.judge().generation(),
         ticket -> grant(stopWaiting(ticket.attempt), context),
         holder -> decisions.wound(holder, context));
+    telling.advance(context);
   }
 
   void patrol(Context context) {
@@ -167,22 +170,33 @@ final class Voting {
     }
     Vote vote = keyspace.vote(ticket.part);
     if (ticket.isRead()) {
-      outbox.sendOnceConfirmed(ticket.client, voted(ticket, vote));
-      admission.finish(ticket);
+      answerRead(ticket, vote);
       return;
     }
     cast(ticket.attempt, vote);
-    outbox.sendOnceDurable(ticket.client, voted(ticket, vote));
     if (ticket.spansShards() && !(vote instanceof Vote.No)) {
+      telling.add(ticket, voted(ticket, vote));
       decisions.await(ticket);
     } else {
+      outbox.sendOnceDurable(ticket.client, voted(ticket, vote));
       if (vote instanceof Vote.Yes) {
         keyspace.commit(ticket.part, keyspace.judge());
+        outbox.keepReadsBehind();
         locks.changed(ticket);
       }
       admission.finish(ticket);
     }
     outbox.endOfStep(context);
+  }
+
+  /** Large results leave in their turn, since that is what paces {@link Bodies}. */
+  private void answerRead(Ticket read, Vote vote) {
+    if (workspace.hasLargeRows()) {
+      outbox.sendOnceConfirmed(read.client, voted(read, vote));
+    } else {
+      outbox.answerRead(read.client, voted(read, vote));
+    }
+    admission.finish(read);
   }
 
   private void refuse(Ticket ticket, Vote.Refused refusal, Context context) {
@@ -214,6 +228,7 @@ final class Voting {
 
   /** The seal is a refusal of every attempt below it that has no vote. */
   private void tell(Attempt attempt, int slot, Ref<?> asker, Context context) {
+    decisions.disclose(attempt);
     Optional<Vote> vote =
         forgetting.isForgotten(attempt)
             ? Optional.empty()
@@ -238,6 +253,9 @@ final class Voting {
   private Ticket stopWaiting(Attempt attempt) {
     Ticket ticket = waiting.remove(attempt);
     locks.dequeue(ticket);
+    if (ticket.isGlance()) {
+      telling.stir();
+    }
     return ticket;
   }
 

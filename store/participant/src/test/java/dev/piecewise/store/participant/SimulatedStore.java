@@ -68,7 +68,11 @@ final class SimulatedStore implements Machine<Object> {
     this.pace = pace;
     simulation = new Simulation(pace);
     int follower = Simulation.FIRST_FOLLOWER;
-    map = ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(it, follower, follower + 1)).toList());
+    map =
+        ShardMap.even(
+            IntStream.range(0, shards)
+                .mapToObj(it -> List.of(it, follower, follower + 1))
+                .toList());
     founding = map;
     this.settings = settings;
     var own = IntStream.range(0, shards).mapToObj(_ -> new HashMap<Bytes, Cell>()).toList();

@@ -9,14 +9,14 @@ import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** A table that always leads, and commits at a given pace. */
@@ -62,7 +62,8 @@ final class SteadyTable implements Machine<Object> {
         uncommitted.add(write);
         context.setTimer(write.number(), Duration.of(pace.commit(random), ChronoUnit.MICROS));
       }
-      case Table.Confirm confirm -> context.setTimer(confirm, Duration.of(pace.confirmation(), ChronoUnit.MICROS));
+      case Table.Confirm confirm ->
+          context.setTimer(confirm, Duration.of(pace.confirmation(), ChronoUnit.MICROS));
       case Table.Read read ->
           answer(read, read.keys().stream().filter(rows::containsKey).toList(), context);
       case Table.Scan scan -> {

@@ -62,8 +62,8 @@ class TrafficReport {
       }
     }
     System.out.println(
-        "| Round | Seed | Traffic | p50 | p99 | p99.9 | p99: transfers | reads | ten hottest | others"
-            + " | Per 100 requests: wounds | retries | messages | writes | confirmations |");
+        "| Round | Seed | Traffic | p50 | p99 | p99.9 | p99: transfers | reads | ten hottest |"
+            + " others | Per 100 requests: wounds | retries | messages | writes | confirmations |");
     runs.parallelStream().map(TrafficReport::row).forEachOrdered(System.out::println);
   }
 
@@ -77,7 +77,8 @@ class TrafficReport {
       assertThat(ledger.money()).isEqualTo(ledger.openingMoney);
     }
     Simulation simulation = ledger.store.simulation;
-    var row = new StringBuilder("| %d | %d | %s |".formatted(run.roundMillis(), run.seed(), mix.name()));
+    var row =
+        new StringBuilder("| %d | %d | %s |".formatted(run.roundMillis(), run.seed(), mix.name()));
     Stream.of(0.5, 0.99, 0.999).forEach(it -> row.append(cell(ledger.waitMillis(it))));
     Stream.of(Traffic.TRANSFERS, Traffic.READS, Traffic.HOTTEST, Traffic.OTHERS)
         .map(traffic.waits::get)

@@ -50,6 +50,7 @@ final class DeepChecks {
             .reachesMark("fetched a large value", "recovered an undecided attempt"),
         largeValuesAreServed(),
         declined(),
+        heldVotes(),
         refinement("contention-at-length", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 1_000)
             .reachesMark("wounded a younger holder", "forgot votes")
             .onRequest(),
@@ -157,6 +158,14 @@ final class DeepChecks {
             "participant.refines-shard.declined", Workloads.DECLINED_AND_READ, PATIENT)
         .reachesMark("waited for keys", "resolved to abort")
         .search(Search.deep(Bounds.standard().timers(3).mishaps(0), 3_000, 100));
+  }
+
+  private static Check heldVotes() {
+    return Cluster.of(Participants.PLAIN, 2, 1)
+        .refinementBesideReal(
+            "participant.refines-shard.held-votes", Workloads.TWO_CREDITS_AND_READ, PATIENT)
+        .reachesMark("held a vote back", "recovered an undecided attempt")
+        .search(Search.deep(Bounds.standard().timers(2).mishaps(1).duplicates(1), 5_000, 120));
   }
 
   private static Check agingRefinement() {

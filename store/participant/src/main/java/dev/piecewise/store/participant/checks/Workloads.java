@@ -46,6 +46,10 @@ final class Workloads {
           transact(0, 0, Part.of(new Op.Add(HERE, -1, 1)), Part.of(new Op.Add(THERE, 1))),
           transfer(0, 1, HERE, THERE, 1));
 
+  /** A read may pass either credit, and hold the second back while it waits for the first. */
+  static final List<Errand> TWO_CREDITS_AND_READ =
+      List.of(transfer(0, 0, THERE, HERE, 1), transfer(0, 1, THERE, HERE, 1), readVersion(HERE));
+
   /** Three shards: the middle one declines, while a read waits for the attempt on the first. */
   static final List<Errand> DECLINED_AND_READ =
       List.of(

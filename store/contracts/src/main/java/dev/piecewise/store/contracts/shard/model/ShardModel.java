@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
 /**
  * One shard and all that are split off from it, as coordinators, fellow shards and placement may
  * rely on them. It knows nothing of locks or escrow: a vote may be cast whenever it commutes with
- * all the undecided ones, and refused at any time.
+ * all the undecided ones, and refused at any time. A read goes before the votes that are untold.
  *
  * <p>The whole {@link Lineage} shares one set of keys, ids and votes, so a split cannot lose or
  * double any of them. It only changes who has to be asked.
@@ -67,6 +67,10 @@ public final class ShardModel implements SharedModel<Object> {
   private final SortedMap<PartName, Held> held = new TreeMap<>();
 
   private final KeyIndex<PartName, Held> heldByKey = new KeyIndex<>();
+
+  /** Those that reads have to reckon with. An attempt cannot commit while its vote is untold. */
+  private final KeyIndex<PartName, Held> toldByKey = new KeyIndex<>();
+
   private final Queries queries = new Queries();
   private final Watermarks watermarks = new Watermarks();
   private final Hints hints = new Hints();
@@ -253,8 +257,7 @@ public final class ShardModel implements SharedModel<Object> {
   private void offerAging(Actions actions) {
     for (Member member : lineage.among(actions)) {
       if (member.judge != null && member.judge.generation() < lastGeneration) {
-        actions.mishap(
-            "age shard " + member.shard, _ -> change(member, member.judge.older(), _ -> true));
+        actions.mishap("age shard " + member.shard, _ -> age(member));
       }
     }
     for (Bytes id : actions.among(Bytes.class, contents.ids.keys())) {
@@ -273,8 +276,9 @@ public final class ShardModel implements SharedModel<Object> {
 
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
   private Optional<Vote> commutingVote(Part part, boolean writes) {
+    KeyIndex<PartName, Held> others = writes || part.claim().isPresent() ? heldByKey : toldByKey;
     return Optional.of(judged(part, writes))
-        .filter(newcomer -> Commuting.mayJoin(newcomer, heldByKey::at, contents))
+        .filter(newcomer -> Commuting.mayJoin(newcomer, others::at, contents))
         .map(Held::vote);
   }
 
@@ -317,6 +321,7 @@ public final class ShardModel implements SharedModel<Object> {
     PartName name = ballot.name();
     Held vote = held.remove(name);
     heldByKey.remove(vote.part(), name);
+    toldByKey.remove(vote.part(), name);
     ballot.fellows.clear();
     Collection<Survey> surveys = queries.surveys();
     if (commit) {
@@ -326,6 +331,24 @@ public final class ShardModel implements SharedModel<Object> {
     queries.lookAfter(vote.part(), this::certainVote);
   }
 
+  /** A read may not go before a vote of an earlier generation: its version would hide the write. */
+  private void age(Member member) {
+    held.forEach(
+        (name, vote) -> {
+          if (vote.part().slots().anyMatch(member::owns)) {
+            disclose(name);
+          }
+        });
+    change(member, member.judge.older(), _ -> true);
+  }
+
+  private void disclose(PartName name) {
+    Held vote = held.get(name);
+    if (vote != null) {
+      toldByKey.add(vote.part(), name, vote);
+    }
+  }
+
   private void change(Member member, Judge next, Predicate<Part> affected) {
     member.judge = next;
     queries.look(affected, this::certainVote);
@@ -333,6 +356,7 @@ public final class ShardModel implements SharedModel<Object> {
 
   private void tell(Ballot ballot, Ref<?> asker, ModelContext context) {
     ballot.tell(asker, lineage, context);
+    disclose(ballot.name());
     if (asker.face().equals(Shard.CLIENT) && isSealed(ballot.attempt, ballot.slot)) {
       hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
     }

@@ -1,0 +1,93 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * When the votes of the tickets that hold keys are told.
+ *
+ * <p>An attempt cannot have committed while its vote is untold, so a read goes before it. A read
+ * waits only for the votes that are told. Meanwhile later votes are cast and logged as ever, but
+ * held back, or a hot key would always have one that is told.
+ *
+ * <p>A vote is held back only for older attempts, so these waits form no cycle, with each other or
+ * with those in {@link Locks}. Nothing of this is logged: a new leader takes every vote as told.
+ */
+final class Telling {
+  private record Untold(Ticket ticket, Shard.Voted vote, long write) {}
+
+  private final Outbox outbox;
+  private final Locks locks;
+  private final Deque<Untold> unlogged = new ArrayDeque<>();
+  private final List<Untold> heldBack = new ArrayList<>();
+
+  /** Whether some that are held back may be free to go. */
+  private boolean stirred;
+
+  Telling(Outbox outbox, Locks locks) {
+    this.outbox = outbox;
+    this.locks = locks;
+  }
+
+  /** Takes a vote that the next write logs. */
+  void add(Ticket ticket, Shard.Voted vote) {
+    ticket.told = false;
+    unlogged.add(new Untold(ticket, vote, outbox.nextWrite()));
+    outbox.hurry();
+  }
+
+  void written(long write, Context context) {
+    while (!unlogged.isEmpty() && unlogged.getFirst().write() <= write) {
+      Untold logged = unlogged.removeFirst();
+      if (!tell(logged, context)) {
+        context.mark("held a vote back");
+        heldBack.add(logged);
+      }
+    }
+  }
+
+  /** From now on reads wait for this holder, and its vote waits for none of them. */
+  void disclose(Ticket holder) {
+    if (!holder.told) {
+      holder.told = true;
+      locks.putReadsBehind(holder);
+      stir();
+    }
+  }
+
+  void discloseAll() {
+    heldBack.forEach(it -> disclose(it.ticket()));
+    unlogged.forEach(it -> disclose(it.ticket()));
+  }
+
+  /** A decided attempt is in no read's way. */
+  void release(Ticket holder) {
+    stirred |= !holder.told;
+    holder.told = true;
+  }
+
+  /** Notes that a read has stopped waiting. */
+  void stir() {
+    stirred = true;
+  }
+
+  void advance(Context context) {
+    if (stirred) {
+      stirred = false;
+      heldBack.removeIf(untold -> tell(untold, context));
+    }
+  }
+
+  private boolean tell(Untold untold, Context context) {
+    Ticket ticket = untold.ticket();
+    ticket.told = ticket.told || !locks.isBehindRead(ticket);
+    if (ticket.told) {
+      context.send(ticket.client, untold.vote());
+    }
+    return ticket.told;
+  }
+}
