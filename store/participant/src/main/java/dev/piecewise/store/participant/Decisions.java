@@ -159,6 +159,7 @@ final class Decisions {
   void patrol(Context context) {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
+      desk.telling.patrol(holder.ticket);
       if (--holder.patrolsLeft == 0) {
         askFellows(holder, context);
       } else if (holder.gap == 0) {

@@ -24,7 +24,7 @@ final class Desk {
     estate = new Estate(foundedWith, map, outbox);
     workspace = new Workspace(reign, outbox, settings.limits().inlineBytes());
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
-    locks = new Locks(workspace, settings.limits().waitersPerKey());
+    locks = new Locks(workspace, settings);
     telling = new Telling(outbox, locks);
     admission = new Admission(workspace, outbox, settings.limits());
     bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());

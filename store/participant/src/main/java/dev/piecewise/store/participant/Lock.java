@@ -106,14 +106,17 @@ final class Lock {
     return !need.isCredit() && !admits(need, key) && (!need.isDebit() || isShort(key));
   }
 
-  /** The holders, not yet wounded, that are younger than a waiter who needs them gone. */
+  /**
+   * The holders, not yet wounded, that are younger than a waiter who needs them gone. One whose
+   * vote is still untold is not late yet, and a wound would only cost messages.
+   */
   List<Ticket> youngerObstacles(Key key) {
     for (Party waiter : waiters) {
       if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
         Ticket.Rank oldest = waiter.ticket().rank;
         return holders.stream()
             .map(Party::ticket)
-            .filter(it -> !it.wounded && oldest.isOlderThan(it.rank))
+            .filter(it -> it.told && !it.wounded && oldest.isOlderThan(it.rank))
             .toList();
       }
     }
@@ -160,6 +163,16 @@ final class Lock {
 
   boolean isIdle() {
     return holders.isEmpty() && waiters.isEmpty() && glances.isEmpty();
+  }
+
+  /** Whether a holder is so late that no read can expect the row to be certain soon. */
+  boolean isStuck() {
+    for (Party holder : holders) {
+      if (holder.ticket().told) {
+        return holder.ticket().isOverdue();
+      }
+    }
+    return false;
   }
 
   /** Whether an attempt may have changed the row without this shard knowing it yet. */

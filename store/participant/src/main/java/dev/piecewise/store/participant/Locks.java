@@ -19,14 +19,19 @@ import java.util.function.Consumer;
 final class Locks {
   private final Workspace workspace;
   private final int waitersPerKey;
+
+  /** For so long a read lets votes be told while it waits for a holder that is overdue. */
+  private final int patrolsOfCourtesy;
+
   private final Map<Bytes, Lock> locks = new HashMap<>();
 
   /** The rows whose queues have to be looked at again. */
   private final SequencedSet<Bytes> stirred = new LinkedHashSet<>();
 
-  Locks(Workspace workspace, int waitersPerKey) {
+  Locks(Workspace workspace, Settings settings) {
     this.workspace = workspace;
-    this.waitersPerKey = waitersPerKey;
+    waitersPerKey = settings.limits().waitersPerKey();
+    patrolsOfCourtesy = settings.patience().beforeRefusing() / 2;
   }
 
   boolean isInUse(Bytes row) {
@@ -97,12 +102,25 @@ final class Locks {
     }
   }
 
-  /** Whether a read waits for one of a holder's rows, and only for attempts that are older. */
+  /**
+   * Whether a read holds back a holder's vote. It does so only if it waits for attempts that are
+   * older than the holder, and older than whoever waits for the holder's rows.
+   */
   boolean isBehindRead(Ticket holder) {
+    Ticket.Rank oldest = holder.rank;
     for (Need need : holder.needs) {
-      if (need.mode() != Need.Mode.READ) {
-        for (Ticket read : lockOf(need).glances) {
-          if (read.rank.isOlderThan(holder.rank)) {
+      List<Lock.Party> waiters = lockOf(need).waiters;
+      if (!waiters.isEmpty() && waiters.getFirst().ticket().rank.isOlderThan(oldest)) {
+        oldest = waiters.getFirst().ticket().rank;
+      }
+    }
+    for (Need need : holder.needs) {
+      Lock lock = lockOf(need);
+      if (need.mode() != Need.Mode.READ && !lock.glances.isEmpty()) {
+        // Or one shard that is down would stop every hot key, through the reads of each.
+        boolean stuck = lock.isStuck();
+        for (Ticket read : lock.glances) {
+          if (read.rank.isOlderThan(oldest) && (!stuck || read.patrols >= patrolsOfCourtesy)) {
             return true;
           }
         }
@@ -111,11 +129,22 @@ final class Locks {
     return false;
   }
 
-  /** A read that has to wait for this holder may not hold back any that are older. */
-  void putReadsBehind(Ticket holder) {
+  /**
+   * Reads now have to wait for this holder, so they may hold back none that is older. Returns
+   * whether that is news to any of them.
+   */
+  boolean noteTold(Ticket holder) {
+    boolean moved = false;
+    holder.told = true;
     for (Need need : holder.needs) {
-      lockOf(need).glances.forEach(read -> read.rank = read.rank.orYounger(holder.rank));
+      Lock lock = lockOf(need);
+      for (Ticket read : lock.glances) {
+        moved |= read.rank.isOlderThan(holder.rank);
+        read.rank = read.rank.orYounger(holder.rank);
+      }
+      stir(need.row(), lock);
     }
+    return moved;
   }
 
   /** Notes that a ticket changed its rows without holding them. */

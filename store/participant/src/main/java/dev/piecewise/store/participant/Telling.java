@@ -36,6 +36,7 @@ final class Telling {
   /** Takes a vote that the next write logs. */
   void add(Ticket ticket, Shard.Voted vote) {
     ticket.told = false;
+    ticket.patrols = 0;
     unlogged.add(new Untold(ticket, vote, outbox.nextWrite()));
     outbox.hurry();
   }
@@ -53,8 +54,7 @@ final class Telling {
   /** From now on reads wait for this holder, and its vote waits for none of them. */
   void disclose(Ticket holder) {
     if (!holder.told) {
-      holder.told = true;
-      locks.putReadsBehind(holder);
+      locks.noteTold(holder);
       stir();
     }
   }
@@ -70,21 +70,32 @@ final class Telling {
     holder.told = true;
   }
 
-  /** Notes that a read has stopped waiting. */
+  void patrol(Ticket holder) {
+    if (holder.told && !holder.isOverdue()) {
+      holder.patrols++;
+      stirred |= holder.isOverdue();
+    }
+  }
+
+  /** Notes that a read has stopped waiting, or that another ticket has begun to. */
   void stir() {
     stirred = true;
   }
 
-  void advance(Context context) {
-    if (stirred) {
-      stirred = false;
-      heldBack.removeIf(untold -> tell(untold, context));
+  /** Returns whether any vote was told. */
+  boolean advance(Context context) {
+    if (!stirred) {
+      return false;
     }
+    stirred = false;
+    return heldBack.removeIf(untold -> tell(untold, context));
   }
 
   private boolean tell(Untold untold, Context context) {
     Ticket ticket = untold.ticket();
-    ticket.told = ticket.told || !locks.isBehindRead(ticket);
+    if (!ticket.told && !locks.isBehindRead(ticket)) {
+      stirred |= locks.noteTold(ticket);
+    }
     if (ticket.told) {
       context.send(ticket.client, untold.vote());
     }

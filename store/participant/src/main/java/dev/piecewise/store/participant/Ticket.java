@@ -46,7 +46,7 @@ final class Ticket implements Task {
   private final List<Bytes> rows;
   Rank rank;
 
-  /** How many patrols have found it waiting. */
+  /** How many patrols have found it waiting; for a holder, those since its vote was told. */
   int patrols;
 
   /** Whether it has been found holding keys that an older ticket needs. */
@@ -93,6 +93,11 @@ final class Ticket implements Task {
       }
     }
     return OptionalInt.empty();
+  }
+
+  /** Whether a whole period between two patrols has passed. */
+  boolean isOverdue() {
+    return patrols > 1;
   }
 
   boolean isRead() {

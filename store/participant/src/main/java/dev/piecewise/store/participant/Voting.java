@@ -75,6 +75,9 @@ final class Voting {
     } else if (locks.enqueue(ticket)) {
       context.mark("waited for keys");
       waiting.put(ticket.attempt, ticket);
+      if (!ticket.isGlance()) {
+        telling.stir();
+      }
     } else {
       refuse(ticket, Vote.Refused.BUSY, context);
     }
@@ -123,11 +126,12 @@ final class Voting {
 
   /** Lets every waiter go whose turn has come. */
   void advance(Context context) {
-    locks.advance(
-        keyspace.judge().generation(),
-        ticket -> grant(stopWaiting(ticket.attempt), context),
-        holder -> decisions.wound(holder, context));
-    telling.advance(context);
+    do {
+      locks.advance(
+          keyspace.judge().generation(),
+          ticket -> grant(stopWaiting(ticket.attempt), context),
+          holder -> decisions.wound(holder, context));
+    } while (telling.advance(context));
   }
 
   void patrol(Context context) {

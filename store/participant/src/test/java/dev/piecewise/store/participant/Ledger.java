@@ -31,7 +31,7 @@ final class Ledger {
   /** How far the ranking has moved along the accounts. */
   int shift;
 
-  private final Waits waits = new Waits();
+  final Waits waits = new Waits();
   private final SplittableRandom random;
   private final double[] cumulativeWeights = new double[ACCOUNTS];
 

@@ -34,6 +34,9 @@ final class SteadyTable implements Machine<Object> {
   /** While set, it commits nothing. */
   boolean stalled;
 
+  /** Added to the next commit. */
+  long pauseMicros;
+
   /** The weight of all the rows that have been read or scanned, and of the heaviest answer. */
   long bytesRead;
 
@@ -60,7 +63,9 @@ final class SteadyTable implements Machine<Object> {
       case Table.Write _ when stalled -> {}
       case Table.Write write -> {
         uncommitted.add(write);
-        context.setTimer(write.number(), Duration.of(pace.commit(random), ChronoUnit.MICROS));
+        context.setTimer(
+            write.number(), Duration.of(pace.commit(random) + pauseMicros, ChronoUnit.MICROS));
+        pauseMicros = 0;
       }
       case Table.Confirm confirm ->
           context.setTimer(confirm, Duration.of(pace.confirmation(), ChronoUnit.MICROS));

@@ -67,6 +67,13 @@ final class Traffic {
     }
   }
 
+  /** A twelfth of the shards commit nothing for a while, as if a node of twelve had died. */
+  void pauseNode(int millis) {
+    for (int shard = 0; shard < store.tables.size(); shard += 12) {
+      store.tables.get(shard).pauseMicros = 1_000L * millis;
+    }
+  }
+
   void snapshots(int perSecond) {
     ledger.offer(perSecond, answer -> ledger.snapshot(timed(answer, OTHERS, List.of())));
   }

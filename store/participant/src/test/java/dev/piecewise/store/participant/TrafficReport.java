@@ -41,7 +41,8 @@ class TrafficReport {
           Mix.beside("wide adds", it -> it.wide(20, true)),
           Mix.beside("wide reads", it -> it.wide(20, false)),
           Mix.beside("increments", it -> it.increments(1_000)),
-          Mix.beside("watch loops", it -> it.watchLoops(1_000)));
+          Mix.beside("watch loops", it -> it.watchLoops(1_000)),
+          Mix.beside("a node pauses", it -> it.pauseNode(250)));
 
   private record Run(Mix mix, int roundMillis, int seed) {}
 
@@ -63,7 +64,8 @@ class TrafficReport {
     }
     System.out.println(
         "| Round | Seed | Traffic | p50 | p99 | p99.9 | p99: transfers | reads | ten hottest |"
-            + " others | Per 100 requests: wounds | retries | messages | writes | confirmations |");
+            + " others | Per 100 requests: over 100 ms | wounds | retries | messages | writes |"
+            + " confirmations |");
     runs.parallelStream().map(TrafficReport::row).forEachOrdered(System.out::println);
   }
 
@@ -84,6 +86,7 @@ class TrafficReport {
         .map(traffic.waits::get)
         .forEach(it -> row.append(it == null ? " |" : cell(it.millis(0.99))));
     Stream.of(
+            ledger.waits.longerThan(100),
             simulation.marked("wounded a younger holder"),
             ledger.store.retries,
             simulation.remoteMessages,

@@ -17,6 +17,10 @@ final class Waits {
     micros.add(waitMicros);
   }
 
+  long longerThan(int millis) {
+    return offered - micros.stream().filter(it -> it <= 1_000L * millis).count();
+  }
+
   double millis(double quantile) {
     Collections.sort(micros);
     int place = (int) (quantile * (offered - 1));
