@@ -206,7 +206,6 @@ final class Decisions {
   }
 
   private void askFellows(Holder holder, Context context) {
-    desk.telling.disclose(holder.ticket);
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.patrolsLeft = holder.gap;
     if (!desk.admission.hasRoomToResolve()) {

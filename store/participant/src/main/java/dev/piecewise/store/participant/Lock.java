@@ -107,16 +107,17 @@ final class Lock {
   }
 
   /**
-   * The holders, not yet wounded, that are younger than a waiter who needs them gone. One whose
-   * vote is still untold is not late yet, and a wound would only cost messages.
+   * The holders, not yet wounded, that are younger than a waiter who needs them gone. An add that
+   * waits for other adds is seldom in a deadlock, so it spares them until they are told.
    */
   List<Ticket> youngerObstacles(Key key) {
     for (Party waiter : waiters) {
       if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
         Ticket.Rank oldest = waiter.ticket().rank;
+        boolean amongAdds = mode == Need.Mode.ADD && waiter.need().mode() == Need.Mode.ADD;
         return holders.stream()
             .map(Party::ticket)
-            .filter(it -> it.told && !it.wounded && oldest.isOlderThan(it.rank))
+            .filter(it -> (it.told || !amongAdds) && !it.wounded && oldest.isOlderThan(it.rank))
             .toList();
       }
     }
