@@ -20,6 +20,7 @@ import dev.piecewise.cli.cluster.StatusCommand;
 import dev.piecewise.cli.cluster.UpCommand;
 import dev.piecewise.cli.conform.BenchRecordingCommand;
 import dev.piecewise.cli.conform.ConformCommand;
+import dev.piecewise.cli.view.ViewCommand;
 import dev.piecewise.runtime.StartRefused;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       FuzzCommand.class,
       CheckCommand.class,
       ReplayCommand.class,
+      ViewCommand.class,
       BugsCommand.class,
       PlantCommand.class,
       MutantsCommand.class,

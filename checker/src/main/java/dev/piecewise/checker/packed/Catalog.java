@@ -12,7 +12,9 @@ import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.value.Frozen;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Ref;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Numbers every machine state, message and observer state that a search meets. Thread-safe. */
 public final class Catalog {
@@ -63,6 +65,18 @@ public final class Catalog {
       state.gone |= world.isGone(wiring.crashes.get(index).node()) ? goneBit(index) : 0;
     }
     return state;
+  }
+
+  /** Copies of a state's machines, which are only to be read. */
+  public Map<Route, Local> machinesOf(State state) {
+    var machines = new LinkedHashMap<Route, Local>();
+    for (int slot = 0; slot < state.slotCount; slot++) {
+      Local local = localState(slot, state.slot(slot)).specimen();
+      if (local.machine() != null) {
+        machines.put(wiring.home(slot), local);
+      }
+    }
+    return machines;
   }
 
   /** The bit in {@link State#gone} for the node of one of the wiring's crashes. */

@@ -8,6 +8,8 @@ import dev.piecewise.checker.packed.State;
 import dev.piecewise.checker.packed.Successors;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.Local;
+import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.step.Sighting;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.machine.Bytes;
@@ -108,6 +110,10 @@ final class ModelStates {
                 .toList();
       }
       return options;
+    }
+
+    Map<Route, Local> machines() {
+      return catalog.machinesOf(State.of(state));
     }
 
     /** The states one invisible step on. */

@@ -16,6 +16,8 @@ import dev.piecewise.checker.memory.Effort;
 import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.checker.search.Lineup;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.view.PlanPage;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,6 +87,9 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Print one JSON document; progress goes to standard error.")
   private boolean json;
 
+  @Option(names = "--page", paramLabel = "FILE", description = "Also write the report as a page.")
+  private Path page;
+
   @Option(names = "--traces", description = "Where traces go. Default: ${DEFAULT-VALUE}.")
   private Path traces = Options.standard().traces();
 
@@ -97,7 +102,7 @@ public final class CheckCommand implements Callable<Integer> {
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     if (threads < 1) {
       throw new Exit(Exit.BAD_INPUT, "--threads must be at least 1.");
     }
@@ -175,7 +180,7 @@ public final class CheckCommand implements Callable<Integer> {
     return Options.standard().threads(threads).seed(seed).traces(traces);
   }
 
-  private int check(List<Catalogue.Entry> selected, List<Plan> plans) {
+  private int check(List<Catalogue.Entry> selected, List<Plan> plans) throws IOException {
     Supplier<List<String>> verify = () -> plans.stream().map(Plan::verify).toList();
     // Against the clock the searches do not wait for it.
     var arguments =
@@ -209,6 +214,9 @@ public final class CheckCommand implements Callable<Integer> {
     if (code == Exit.HELD) {
       verified.forEach(document.putArray("plans")::add);
       verified.forEach(argument -> say("\n" + argument));
+    }
+    if (page != null) {
+      PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
     say(

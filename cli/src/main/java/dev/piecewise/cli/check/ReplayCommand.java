@@ -49,7 +49,8 @@ public final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private static Check checkOf(Trace trace) {
+  /** Ends the verb if no suite has it. */
+  public static Check checkOf(Trace trace) {
     List<Suite> suites = Stream.concat(suiteOf(trace).stream(), Suite.all().stream()).toList();
     return Drift.find(trace.check(), suites)
         .orElseThrow(

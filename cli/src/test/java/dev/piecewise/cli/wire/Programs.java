@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Assumptions;
 
 /** Other people's programs, which tests run against a cluster. */
-final class Programs {
+public final class Programs {
   private Programs() {}
 
-  static void require(String program, String debianPackage) {
+  public static void require(String program, String debianPackage) {
     require(
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, program))),
