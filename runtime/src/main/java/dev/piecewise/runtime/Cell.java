@@ -24,6 +24,9 @@ final class Cell implements Context {
   final Binding binding;
   final Lane lane;
 
+  /** For {@link Stages}. */
+  long latestStage;
+
   private final Services services;
   private final Tap tap;
   private final Map<Object, Reminder> armed = new HashMap<>();
@@ -34,6 +37,7 @@ final class Cell implements Context {
   private Disk disk;
   private Long incarnation;
   private boolean stopping;
+  private long lingeredUntilNanos = System.nanoTime();
 
   Cell(Ref<?> address, Binding binding, Lane lane, Services services) {
     this.address = address;
@@ -173,6 +177,11 @@ final class Cell implements Context {
   @Override
   public void soon(Object reminder) {
     lane.soon(arm(reminder));
+  }
+
+  @Override
+  public void linger(Object reminder) {
+    lingeredUntilNanos = lane.linger(arm(reminder), lingeredUntilNanos);
   }
 
   @Override

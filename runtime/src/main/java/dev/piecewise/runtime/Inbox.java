@@ -1,6 +1,5 @@
 package dev.piecewise.runtime;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -39,11 +38,11 @@ final class Inbox {
   }
 
   /** Moves whole bundles, until it has moved at least so many inputs or is empty. */
-  void drainTo(Collection<Input> ready, int enough) {
+  void drainTo(Stages stages, int enough) {
     long drainedBytes = 0;
     for (int moved = 0; moved < enough && !bundles.isEmpty(); ) {
       Bundle bundle = bundles.remove();
-      ready.addAll(bundle.inputs());
+      bundle.inputs().forEach(stages::add);
       moved += bundle.inputs().size();
       drainedBytes += bundle.bytes();
     }

@@ -3,7 +3,9 @@ package dev.piecewise.runtime;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Outbox;
+import dev.piecewise.runtime.net.Pace;
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,16 +20,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * until none is ready or the turn is used up, and only then passes on what they sent to other
  * threads and nodes. Between turns, an event loop serves its sockets.
  *
- * <p>What a handler sends within the lane is handled before the next arrival is, while it is still
- * in this core's cache.
+ * <p>Arrivals are sorted into {@link Stages}, and what they send within the lane follows in the
+ * same order. So each handler runs many times in a row.
  *
  * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
  */
 final class Lane {
   private static final int TURN_ARRIVALS = 256;
-  private static final int TURN_INPUTS = 8 * TURN_ARRIVALS;
+  private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
 
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  // Of each second, the time spent in turns.
+  private static final long QUIET_NANOS = 200_000_000;
+  private static final long BUSY_NANOS = 600_000_000;
+  private static final Duration LONGEST_LINGER = Duration.ofMillis(4);
 
   final EventExecutor executor;
   final Pool pool;
@@ -35,10 +42,10 @@ final class Lane {
   private final List<Lane> slower;
   private final Services services;
   private final Inbox inbox = new Inbox();
-  private final Queue<Input> arrived = new ArrayDeque<>();
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
-  private final Pace pace = new Pace();
+  private final Stages stages = new Stages(ready);
+  private final Pace lingering = new Pace(QUIET_NANOS, BUSY_NANOS, LONGEST_LINGER);
   private final Timers timers = new Timers();
   private final Suspicions suspicions;
   private final List<Envelope> sent = new ArrayList<>();
@@ -101,6 +108,19 @@ final class Lane {
     soon.add(reminder);
   }
 
+  /** Reminds a period after the machine's last such reminder at the earliest, and returns when. */
+  long linger(Reminder reminder, long lastNanos) {
+    long now = System.nanoTime();
+    long delayNanos = Math.min(lastNanos - now, 0) + lingering.periodNanos();
+    if (delayNanos <= 0) {
+      soon(reminder);
+      return now;
+    }
+    reminder.lingers = true;
+    setTimer(reminder, delayNanos);
+    return now + delayNanos;
+  }
+
   /** One sync of the shared log, at the end of the turn, serves all who ask during it. */
   void syncSharedLog(Input.Synced synced) {
     afterSync.add(synced);
@@ -137,9 +157,10 @@ final class Lane {
       }
       // Taking no more than a turn can handle leaves any backlog where it is measured.
       long startNanos = System.nanoTime();
-      inbox.drainTo(arrived, TURN_ARRIVALS - arrived.size());
-      int arrivals = arrived.size();
-      readyDueTimers();
+      // Arrivals get some of every turn, even if machines here keep each other busy.
+      inbox.drainTo(stages, Math.max(1, TURN_ARRIVALS - ready.size()));
+      readyDueTimers(startNanos);
+      stages.flush();
       if (!runHandlers()) {
         return;
       }
@@ -148,12 +169,12 @@ final class Lane {
       outbox.flush();
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
-      long restNanos = pace.restAfter(startNanos, arrivals);
-      boolean behind = arrivals >= TURN_ARRIVALS || !ready.isEmpty() || !arrived.isEmpty();
-      if (behind || restNanos > 0 || !inbox.isEmpty()) {
+      long endNanos = System.nanoTime();
+      lingering.add(endNanos - startNanos, endNanos);
+      if (!ready.isEmpty() || !inbox.isEmpty()) {
         // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
         // that they add, before it looks at its sockets again.
-        var _ = executor.schedule(turn, behind ? 0 : restNanos, TimeUnit.NANOSECONDS);
+        var _ = executor.schedule(turn, 0, TimeUnit.NANOSECONDS);
         return;
       }
       turnComing.set(false);
@@ -204,12 +225,10 @@ final class Lane {
       if (services.health().hasEnded()) {
         return false;
       }
-      if (ready.isEmpty() && arrived.isEmpty()) {
+      if (ready.isEmpty()) {
         readySoon();
       }
-      // Arrivals get some of every turn, even if machines here keep each other busy.
-      boolean arrivalIsDue = ready.isEmpty() || (handled == 0 && !arrived.isEmpty());
-      Input input = (arrivalIsDue ? arrived : ready).poll();
+      Input input = ready.poll();
       if (input == null) {
         break;
       }
@@ -226,7 +245,7 @@ final class Lane {
   private void handle(Input input) {
     switch (input) {
       case Input.Message(Cell to, Object message) -> to.receive(message);
-      case Input.Letter(Cell to, byte[] bytes, int offset, int length) -> {
+      case Input.Letter(Cell to, int _, byte[] bytes, int offset, int length) -> {
         Envelope envelope = services.network().open(bytes, offset, length);
         if (envelope != null) {
           to.receiveFromPeer(envelope.message());
@@ -271,13 +290,16 @@ final class Lane {
     }
   }
 
-  private void readyDueTimers() {
-    long now = System.nanoTime();
+  private void readyDueTimers(long now) {
     for (Reminder timer = timers.earliest();
         timer != null && timer.deadlineNanos - now <= 0;
         timer = timers.earliest()) {
       timers.remove(timer);
-      arrived.add(timer);
+      if (timer.lingers) {
+        soon.add(timer);
+      } else {
+        stages.add(timer);
+      }
     }
   }
 

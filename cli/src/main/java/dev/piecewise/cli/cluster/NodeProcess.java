@@ -92,13 +92,11 @@ record NodeProcess(ClusterFolder folder, int id) {
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1200",
                 "-XX:FreqInlineSize=150",
-                "-XX:+UseG1GC",
-                // What outlives one collection here lives for many seconds: copy it once, in short
-                // pauses.
+                // Its barriers are the cheapest, and its young pauses the shortest.
+                "-XX:+UseParallelGC",
+                // What outlives one collection here lives for many seconds, so copy it once.
                 "-XX:MaxTenuringThreshold=1",
-                "-XX:MaxNewSize=128m",
-                "-XX:GCTimeRatio=4",
-                "-XX:MaxGCPauseMillis=10"));
+                "-Xmn128m"));
     String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
     if (!extra.isEmpty()) {
       options.addAll(List.of(extra.split("\\s+")));

@@ -94,12 +94,15 @@ public final class Codec {
     }
   }
 
+  /** An envelope's address, and a number that messages of the same type share. */
+  public record Label(Ref<?> to, int kind) {}
+
   /**
-   * Decodes no more of an {@link Envelope} than its address.
+   * Decodes no more of an {@link Envelope} than its label.
    *
    * @throws MalformedValue if the bytes do not begin as one does
    */
-  public Ref<?> addressIn(byte[] bytes, int offset, int length) {
+  public Label labelOf(byte[] bytes, int offset, int length) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
       Shape.expectTag(in, Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
@@ -107,7 +110,11 @@ public final class Codec {
         throw new MalformedValue("not an envelope");
       }
       Shape.expectTag(in, Shape.FIRST_FIELD, references.wireType());
-      return (Ref<?>) references.read(in, 1);
+      var to = (Ref<?>) references.read(in, 1);
+      boolean hasMessage =
+          in.readTag() == Shape.tag(Shape.FIRST_FIELD + 1, WireFormat.WIRETYPE_START_GROUP)
+              && in.readTag() == Shape.tag(Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
+      return new Label(to, hasMessage ? in.readFixed32() : 0);
     } catch (IOException e) {
       throw new MalformedValue("not in the wire format", e);
     }

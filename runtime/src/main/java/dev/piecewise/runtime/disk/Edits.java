@@ -18,13 +18,16 @@ final class Edits {
   private static final byte DELETE = 3;
   private static final byte DELETE_RANGE = 4;
   private static final int PART_HEADER_BYTES = 1 + 2 * Integer.BYTES;
-  private static final int FIRST_BYTES = 512;
+  private static final int USUAL_BYTES = 16 << 10;
+  private static final ThreadLocal<ByteBuffer> scratch =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(USUAL_BYTES));
 
-  private ByteBuffer bytes = ByteBuffer.allocate(FIRST_BYTES);
+  private ByteBuffer bytes = scratch.get().clear();
 
   /** Where the changes start. */
   private final int ownerBytes;
 
+  /** A thread makes one at a time, since they share a buffer that stays in its cache. */
   Edits(byte[] owner) {
     add(OWNER, owner, owner, 0);
     ownerBytes = bytes.position();

@@ -3,7 +3,6 @@ package dev.piecewise.runtime.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
@@ -17,7 +16,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's links to its peers. They have a thread of their own, so that one write carries what all
  * the other threads have for a peer, and a busy machine does not delay a heartbeat.
+ *
+ * <p>When it is busy it works in beats, and sleeps between them where neither a peer nor a lane
+ * wakes it. So a peer costs one write and one read for each beat, however much is sent.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
 public final class Network implements AutoCloseable {
@@ -42,6 +45,9 @@ public final class Network implements AutoCloseable {
 
   private static final Logger log = LoggerFactory.getLogger(Network.class);
   private static final Duration TICK = Duration.ofMillis(25);
+  private static final long QUIET_MESSAGES = 3_000;
+  private static final long BUSY_MESSAGES = 20_000;
+  private static final Duration LONGEST_BEAT = Duration.ofMillis(1);
 
   /**
    * @param address where this node listens; it dials from the same host
@@ -60,7 +66,7 @@ public final class Network implements AutoCloseable {
      * Takes a message, which need not be passed on before {@link #flush}. It is for the thread that
      * will handle it to {@link #open}: objects made on another core cost a cache miss each.
      */
-    void receive(Ref<?> to, byte[] bytes, int offset, int length);
+    void receive(Codec.Label label, byte[] bytes, int offset, int length);
 
     void flush();
 
@@ -75,12 +81,16 @@ public final class Network implements AutoCloseable {
   private final Settings settings;
   private final Codec codec;
   private final Listener listener;
-  private final EventLoop loop = Transport.newGroup(1, "network").next();
+  private final SingleThreadEventLoop loop =
+      (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
+  private final Pace pace = new Pace(QUIET_MESSAGES, BUSY_MESSAGES, LONGEST_BEAT);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
   private CausalClock clock = CausalClock.NONE;
   private boolean flushScheduled;
+  private int messagesHeard;
+  private long beatStartNanos;
   private volatile long nextComplaintNanos = System.nanoTime();
 
   public Network(Settings settings, Codec codec, Listener listener) {
@@ -232,12 +242,13 @@ public final class Network implements AutoCloseable {
       }
       messages.skipBytes(length);
       deliver(bytes, offset, length);
+      messagesHeard++;
     }
   }
 
   private void deliver(byte[] bytes, int offset, int length) {
     try {
-      listener.receive(codec.addressIn(bytes, offset, length), bytes, offset, length);
+      listener.receive(codec.labelOf(bytes, offset, length), bytes, offset, length);
     } catch (MalformedValue e) {
       drop(e.getMessage());
     }
@@ -274,7 +285,7 @@ public final class Network implements AutoCloseable {
   private void flushSoon() {
     if (!flushScheduled) {
       flushScheduled = true;
-      loop.execute(guarded(this::flush));
+      loop.executeAfterEventLoopIteration(guarded(this::flush));
     }
   }
 
@@ -283,6 +294,16 @@ public final class Network implements AutoCloseable {
     listener.flush();
     unflushed.forEach(Peer::flush);
     unflushed.clear();
+    awaitNextBeat();
+  }
+
+  private void awaitNextBeat() {
+    long now = System.nanoTime();
+    pace.add(messagesHeard, now);
+    messagesHeard = 0;
+    long restNanos = Math.max(0, beatStartNanos + pace.periodNanos() - now);
+    LockSupport.parkNanos(restNanos);
+    beatStartNanos = now + restNanos;
   }
 
   Channel dial(Peer peer, InetSocketAddress address) {

@@ -315,9 +315,6 @@ final class Reign {
 
   private void sendBatches(Context context) {
     batchesDue = false;
-    if (desk.workspace.hasRowsToLoad()) {
-      desk.workspace.askTable(context);
-    }
     if (desk.outbox.isUrgent()) {
       desk.outbox.flush(context);
     }
@@ -353,12 +350,12 @@ final class Reign {
       forgetting.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
     }
-    if (!batchesDue
-        && (desk.workspace.hasRowsToLoad()
-            || desk.outbox.isUrgent()
-            || desk.outbox.owesConfirm())) {
+    if (desk.workspace.hasRowsToLoad()) {
+      desk.workspace.askTable(context);
+    }
+    if (!batchesDue && (desk.outbox.isUrgent() || desk.outbox.owesConfirm())) {
       batchesDue = true;
-      context.soon(Reminder.SEND_BATCHES);
+      context.linger(Reminder.SEND_BATCHES);
     }
     boolean unhurriedChanges = desk.outbox.hasUnsentChanges() && !desk.outbox.isUrgent();
     if (!patrolDue
