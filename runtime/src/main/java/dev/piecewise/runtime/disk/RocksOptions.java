@@ -24,7 +24,14 @@ final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MEMTABLES = 3;
   private static final int CACHE_SHARD_BITS = 3;
-  private static final int PARTITION_BYTES = 16 << 10;
+
+  /**
+   * An open file keeps its whole filter and index in memory, 1.5 bytes for each row: at most about
+   * a megabyte, and so a gigabyte in all. Beyond this many, files are opened as they are needed.
+   */
+  private static final int OPEN_FILES = 1_200;
+
+  private static final long FILE_BYTES = 12 << 20;
 
   /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
   private static final int FEWEST_RUNS = 5;
@@ -51,7 +58,7 @@ final class RocksOptions implements AutoCloseable {
   private final List<ColumnFamilyOptions> families;
 
   RocksOptions(RocksStore.Settings settings) {
-    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0.75);
+    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0);
     families =
         IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
             .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
@@ -60,6 +67,7 @@ final class RocksOptions implements AutoCloseable {
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
+            .setMaxOpenFiles(OPEN_FILES)
             .setDbWriteBufferSize(settings.memtableBytes())
             // One flush and two merges: small runs go on being merged beside a large job.
             .setMaxBackgroundJobs(3)
@@ -81,18 +89,17 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private ColumnFamilyOptions family(int runs, long memtableBytes) {
-    // Filters and indexes come into the cache in pieces, so a replica that never reads has none.
+    // Most reads are of ids that are not there, and ask a filter in every sorted run. Going
+    // through the cache for a piece of each took a fifth of all the tables' time.
     var tables =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(bloom)
-            .setPartitionFilters(true)
-            .setMetadataBlockSize(PARTITION_BYTES)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
     return new ColumnFamilyOptions()
         .setTableFormatConfig(tables)
         .setWriteBufferSize(memtableBytes)
+        .setTargetFileSizeBase(FILE_BYTES)
         .setMaxWriteBufferNumber(MEMTABLES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Levelled compaction would rewrite a whole level for every few small files.
