@@ -11,10 +11,13 @@ import java.time.Duration;
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
  *
- * <p>Each period, the shard seals the stamps that it had seen a period ago, and asks every other
- * shard to do the same. Once no slot has anything undecided below the seal, the votes there go. It
- * counts slots and not shards, so a child that it has not heard of is not overlooked. No clock is
- * read: the timer only decides how late an honest attempt may be.
+ * <p>Each period, the shard seals the stamps that it had seen a period ago, and asks the
+ * <em>dean</em>, which owns the first slot, to do the same. The dean asks every other shard. Once
+ * no slot has anything undecided below a seal, the dean's votes there go, and it says so to whoever
+ * asks next. So a period costs each shard a few messages, however many shards there are.
+ *
+ * <p>It counts slots and not shards, so a child that it has not heard of is not overlooked. No
+ * clock is read: the timer only decides how late an honest attempt may be.
  */
 final class Forgetting {
   private final Desk desk;
@@ -69,6 +72,18 @@ final class Forgetting {
           seal.asker(), new Fellow.Settled(desk.estate.slots(), seal.below()));
     }
     desk.estate.reroute(seal.slot(), seal.asker());
+    if (desk.estate.owns(Fellow.DEANS_SLOT)) {
+      answerAsDean(seal);
+    }
+  }
+
+  /** It keeps asking until the asker's votes can go, just as if they were its own. */
+  private void answerAsDean(Fellow.Seal seal) {
+    raise(0, 0, seal.below());
+    if (marks.forgottenBelow() > 0) {
+      desk.outbox.sendOnceDurable(
+          seal.asker(), new Fellow.Settled(Span.ALL, marks.forgottenBelow()));
+    }
   }
 
   void heard(Fellow.Settled settled) {
@@ -78,27 +93,41 @@ final class Forgetting {
   void periodEnded(Context context) {
     Span owned = desk.estate.slots();
     // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
-    long allSettledBelow =
-        Math.min(Math.min(lastSeal, decisions.oldestStamp()), settledBelow.leastOutside(owned));
+    long allSettledBelow = Math.min(lastSeal, settledBelow.leastOutside(owned));
     lastSeal = nextSeal;
     nextSeal = 0;
-    for (ShardMap.Range range : desk.estate.map().ranges()) {
-      range.slots().without(owned).forEach(slots -> askToSeal(slots, range.owner(), context));
+    if (settledBelow.leastOutside(owned) < lastSeal) {
+      askToSeal(owned, context);
     }
-    if (allSettledBelow > marks.forgottenBelow()) {
-      context.mark("forgot votes");
+    if (allSettledBelow > marks.forgottenBelow() && decisions.oldestStamp() >= allSettledBelow) {
+      context.mark(owned.contains(Fellow.DEANS_SLOT) ? "forgot votes" : "forgot votes on advice");
       desk.outbox.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
+      raise(allSettledBelow, 0, 0);
     }
-    raise(allSettledBelow, lastSeal, 0);
+    raise(0, lastSeal, 0);
+  }
+
+  private void askToSeal(Span owned, Context context) {
+    ShardMap map = desk.estate.map();
+    if (!owned.contains(Fellow.DEANS_SLOT)) {
+      ShardMap.Range dean = map.rangeOf(Fellow.DEANS_SLOT);
+      askToSeal(dean.slots().without(owned).getFirst(), dean.owner(), context);
+      return;
+    }
+    for (ShardMap.Range range : map.ranges()) {
+      for (Span slots : range.slots().without(owned)) {
+        if (settledBelow.leastIn(slots) < lastSeal) {
+          askToSeal(slots, range.owner(), context);
+        }
+      }
+    }
   }
 
   private void askToSeal(Span slots, ShardMap.Owner fellow, Context context) {
-    if (settledBelow.leastIn(slots) < lastSeal) {
-      var seal = new Fellow.Seal(lastSeal, slots.last(), context.self(Fellow.SHARD));
-      for (int node : fellow.nodes()) {
-        desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
-      }
+    var seal = new Fellow.Seal(lastSeal, slots.last(), context.self(Fellow.SHARD));
+    for (int node : fellow.nodes()) {
+      desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Optional;
  * How a participant paces and bounds its work. Only the retention of ids is a promise to clients;
  * no answer is wrong under any other choice.
  *
- * @param forgettingPeriod a vote is kept for two or three of these, and a coordinator's clock may
+ * @param forgettingPeriod a vote is kept for three to five of these, and a coordinator's clock may
  *     lag by one before its attempts are refused
  * @param retention empty to keep ids, and the traces of deleted keys, for ever
  */
@@ -84,7 +84,7 @@ public record Settings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
-        Duration.ofSeconds(30),
+        Duration.ofSeconds(5),
         Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(100))));
   }
 

@@ -11,6 +11,12 @@ import dev.piecewise.store.contracts.store.ShardMap;
 public final class Fellow {
   public static final Interface<Message> SHARD = Interface.of("fellow shard", Message.class);
 
+  /**
+   * Its owner, the <em>dean</em>, finds out for all the shards what they may forget. A split never
+   * takes this slot.
+   */
+  public static final int DEANS_SLOT = 0;
+
   private Fellow() {}
 
   /** The address of a shard's replica on a node. */
@@ -57,7 +63,7 @@ public final class Fellow {
   /**
    * Answers a {@link Seal}: these slots have no undecided attempt stamped below this, and never
    * will, whoever comes to own them. Once that is known of every slot, nobody can need the votes on
-   * those attempts.
+   * those attempts. A shard says it of its own slots, and the dean also of them all.
    */
   public record Settled(Span slots, long below) implements Message {}
 

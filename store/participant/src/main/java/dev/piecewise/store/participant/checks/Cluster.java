@@ -63,6 +63,17 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging, Descent 
     return refinement(name, drivers(errands, habits), this::real);
   }
 
+  /** The same for the last shard, which, unlike the first, forgets only as it is advised. */
+  Check refinementOfLast(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
+    ShardMap.Owner last = map.owners().getLast();
+    Stream<Piece> others = map.owners().stream().filter(it -> !it.equals(last)).map(this::real);
+    return watched(name)
+        .of(real(last))
+        .refines(model(last, aging))
+        .within(others.reduce(drivers(errands, habits), Piece::and))
+        .faults(faults(List.of(last)));
+  }
+
   /** Every shard is real. Progress is checked this way, since it cannot be assumed in a circle. */
   Check allReal(String name, List<Errand> errands, AnyCoordinator.Habits habits) {
     Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();

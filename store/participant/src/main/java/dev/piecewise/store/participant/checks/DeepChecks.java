@@ -51,6 +51,8 @@ final class DeepChecks {
         largeValuesAreServed(),
         declined(),
         heldVotes(),
+        dean(),
+        advised(),
         refinement("contention-at-length", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 1_000)
             .reachesMark("wounded a younger holder", "forgot votes")
             .onRequest(),
@@ -168,6 +170,21 @@ final class DeepChecks {
         .search(Search.deep(Bounds.standard().timers(2).mishaps(1).duplicates(1), 5_000, 120));
   }
 
+  /** Real fellows settle far more often than models, which may. */
+  private static Check dean() {
+    return Cluster.of(TIGHT, 2, 1, 1)
+        .refinementBesideReal("participant.refines-shard.dean", Workloads.BANK, MEASURED)
+        .reachesMark("forgot votes on advice")
+        .search(Search.deep(STORMY, 100, 600));
+  }
+
+  private static Check advised() {
+    return Cluster.of(TIGHT, 1, 1, 2)
+        .refinementOfLast("participant.refines-shard.advised", Workloads.BANK, MEASURED)
+        .reachesMark("forgot votes on advice")
+        .search(Search.deep(STORMY, 100, 600));
+  }
+
   private static Check agingRefinement() {
     Cluster cluster = Cluster.of(TIGHT, 2, 1).agingUpTo(LAST_GENERATION + 1);
     return refinement("long-lived", cluster, Workloads.LONG_LIVED, 300)
@@ -183,7 +200,7 @@ final class DeepChecks {
         .patience(10_000)
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
-        .reachesMark("resolved to commit", "resolved to abort", "forgot votes")
+        .reachesMark("resolved to commit", "resolved to abort", "forgot votes on advice")
         .search(Search.deep(STORMY, 1_000, 400));
   }
 

@@ -16,6 +16,7 @@ import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.model.PartName;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
@@ -142,6 +143,8 @@ final class ShardGuide implements Guide<ShardModel> {
           lineage.take(
               Move.of("ask for a seal")
                   .choosing(shardOf(asker), slot, below, asker.node(), shardOf(to), to.node()));
+      case Fellow.Settled advice when advice.slots().equals(Span.ALL) ->
+          lineage.take(Move.of("advise " + to + " " + advice, advice.below()));
       case Fellow.Settled settled ->
           lineage.take(Move.of("tell " + to + " " + settled, settled.below()));
       case Fellow.Message news -> lineage.take(Move.of("send news to " + to, to).choosing(news));

@@ -28,11 +28,15 @@ final class Watermarks {
   private final SortedMap<Long, SortedMap<Integer, SortedMap<Ref<Fellow.Message>, Boolean>>>
       askers = new TreeMap<>();
 
+  /** Those of the askers who asked the dean. */
+  private final SortedSet<Ref<Fellow.Message>> advised = new TreeSet<>(Ballot.ByName.INSTANCE);
+
   private final SlotMarks settled = new SlotMarks();
   private final SlotMarks sealed = new SlotMarks();
 
   void resume(Past past) {
     marks.addAll(List.of(past.marks().sealedBelow(), past.marks().votedBelow()));
+    marks.add(past.marks().forgottenBelow());
     marks.remove(0L);
     sealed.raise(past.slots(), past.marks().sealedBelow());
     settled.raise(Span.ALL, past.marks().forgottenBelow());
@@ -48,6 +52,9 @@ final class Watermarks {
         .computeIfAbsent(seal.below(), _ -> new TreeMap<>())
         .computeIfAbsent(member.shard, _ -> new TreeMap<>(Ballot.ByName.INSTANCE))
         .put(seal.asker(), true);
+    if (member.owns(Fellow.DEANS_SLOT)) {
+      advised.add(seal.asker());
+    }
   }
 
   void heard(Fellow.Settled news) {
@@ -75,6 +82,9 @@ final class Watermarks {
     if (!marks.isEmpty() && lineage.atlas.newest().ranges().size() > 1) {
       actions.mishap("ask for a seal", context -> askForSeal(lineage, context));
     }
+    if (!advised.isEmpty()) {
+      offerAdvice(actions, lineage, oldestStamp);
+    }
     for (long below : actions.among(Long.class, askers.keySet())) {
       for (Member member : lineage.owners()) {
         for (Span span : member.spans) {
@@ -82,6 +92,24 @@ final class Watermarks {
           if (waiting != null && below <= oldestStamp.apply(span)) {
             offerAnswers(actions, lineage, new Fellow.Settled(span, below), waiting);
           }
+        }
+      }
+    }
+  }
+
+  /** The dean may pass on what it has heard of all the other slots, if it is true of its own. */
+  private void offerAdvice(Actions actions, Lineage lineage, Function<Span, Long> oldestStamp) {
+    for (long below : actions.among(Long.class, marks)) {
+      if (below <= settled.leastOutside(lineage.slots)
+          && below <= oldestStamp.apply(lineage.slots)) {
+        var advice = new Fellow.Settled(Span.ALL, below);
+        for (Ref<Fellow.Message> asker : advised) {
+          actions.mishap(
+              "advise " + asker + " " + advice,
+              context -> {
+                seal(lineage.slots, below);
+                lineage.send(asker, advice, context);
+              });
         }
       }
     }
