@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 /**
  * Reads a node's files again and again, so that damage to rows that nobody asks for does not lie
  * hidden until a second disk fails. The first pass is quick, since the node is not called recovered
- * before it ends. The rest are slow, and take a fifth of the time at most.
+ * before it ends. The rest are slow and even, since they share a device with the log's syncs.
  */
 public final class Scrubber implements AutoCloseable {
   private static final long FIRST_BYTES_PER_SECOND = 256 << 20;
-  private static final long LATER_BYTES_PER_SECOND = 8 << 20;
-  private static final int REST_FOR_EACH_PASS = 4;
+  private static final long LATER_BYTES_PER_SECOND = 2 << 20;
+  private static final double REST_FOR_EACH_PASS = 0.25;
   private static final Duration LEAST_REST = Duration.ofSeconds(2);
 
   /** Opens files for a pass, one at a time. Reading them takes as long as the pace demands. */
@@ -45,8 +45,8 @@ public final class Scrubber implements AutoCloseable {
         long start = System.nanoTime();
         pass.run(file -> new UncachedFile(file, buffer, bytes -> rest(bytes * nanosPerByte)));
         rest(
-            (double)
-                Math.max(LEAST_REST.toNanos(), REST_FOR_EACH_PASS * (System.nanoTime() - start)));
+            Math.max(
+                (double) LEAST_REST.toNanos(), REST_FOR_EACH_PASS * (System.nanoTime() - start)));
       }
     } catch (CancellationException _) {
       // It is being closed.

@@ -30,6 +30,7 @@ final class TableBenchmark {
   /** Each of these is a third of a transfer: one of its three replicas. */
   private static final int APPLIED_PER_SECOND = 10_000;
 
+  private static final int REPORT_SECONDS = 600;
   private static final Bytes POSITION = Bytes.of("~position");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -37,9 +38,7 @@ final class TableBenchmark {
   private final String traffic;
   private final long[] saveAt = new long[REPLICAS];
 
-  /** How many calls took each number of tenths of a millisecond. */
-  private final long[] holds = new long[10_000];
-
+  private long slowCalls;
   private long applied;
 
   private TableBenchmark(DiskStore store, String traffic) {
@@ -58,23 +57,23 @@ final class TableBenchmark {
     try (var store = new RocksStore(folder, settings, codec, Throwable::printStackTrace)) {
       var benchmark = new TableBenchmark(store, arguments[1]);
       benchmark.openAccounts(store);
-      Duration cpu = cpu();
-      long written = bytesWritten();
-      long start = System.nanoTime();
-      benchmark.run(seconds, haste, Integer.parseInt(arguments[4]));
-      store.awaitSync();
-      double transfers = benchmark.applied / 3.0;
-      System.out.printf(
-          "%s: %.1f us of CPU and %.0f bytes a transfer; %d calls over 1 ms, the longest %.1f ms;"
-              + " %d MB on disk; %s; took %d s%n",
-          arguments[1],
-          cpu().minus(cpu).toNanos() / 1e3 / transfers,
-          (bytesWritten() - written) / transfers,
-          Arrays.stream(benchmark.holds).skip(10).sum(),
-          IntStream.range(0, 10_000).filter(it -> benchmark.holds[it] > 0).max().orElse(0) / 10.0,
-          Arrays.stream(folder.toFile().listFiles()).mapToLong(it -> it.length()).sum() >> 20,
-          lineOf("status", "RssAnon").replaceAll("\\s+", " "),
-          (System.nanoTime() - start) / 1_000_000_000);
+      for (int left = seconds; left > 0; left -= REPORT_SECONDS) {
+        Duration cpu = cpu();
+        long written = bytesWritten();
+        int stretch = Math.min(left, REPORT_SECONDS);
+        benchmark.run(stretch, haste, Integer.parseInt(arguments[4]));
+        if (left == stretch) {
+          store.awaitSync();
+        }
+        double transfers = stretch * APPLIED_PER_SECOND / 3.0;
+        System.out.printf(
+            "%.1f us of CPU and %.0f bytes a transfer; %d calls over 1 ms; %d MB on disk; %s%n",
+            cpu().minus(cpu).toNanos() / 1e3 / transfers,
+            (bytesWritten() - written) / transfers,
+            benchmark.slowCalls,
+            Arrays.stream(folder.toFile().listFiles()).mapToLong(it -> it.length()).sum() >> 20,
+            lineOf("status", "RssAnon").replaceAll("\\s+", " "));
+      }
     }
   }
 
@@ -95,10 +94,14 @@ final class TableBenchmark {
 
   private void run(int seconds, int haste, int voteSeconds) {
     long start = System.nanoTime();
-    for (; applied < (long) seconds * APPLIED_PER_SECOND; applied++) {
+    long first = applied;
+    slowCalls = 0;
+    for (; applied < first + (long) seconds * APPLIED_PER_SECOND; applied++) {
       if (applied % 500 == 0) {
         LockSupport.parkNanos(
-            start + applied * 1_000_000_000 / APPLIED_PER_SECOND / haste - System.nanoTime());
+            start
+                + (applied - first) * 1_000_000_000 / APPLIED_PER_SECOND / haste
+                - System.nanoTime());
       }
       for (int side = 0; side < 2; side++) {
         int account = anyAccount();
@@ -148,7 +151,7 @@ final class TableBenchmark {
   private void timed(Runnable call) {
     long start = System.nanoTime();
     call.run();
-    holds[(int) Math.min(holds.length - 1, (System.nanoTime() - start) / 100_000)]++;
+    slowCalls += System.nanoTime() - start > 1_000_000 ? 1 : 0;
   }
 
   private long nextSave() {

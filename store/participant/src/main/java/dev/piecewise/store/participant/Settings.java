@@ -85,7 +85,7 @@ public record Settings(
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(5),
-        Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(100))));
+        Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(250))));
   }
 
   int generationsKept() {
