@@ -88,6 +88,7 @@ public final class Coordinator implements Machine<Object> {
           context.mark("found a leader");
           jobs.resendTo(hint.shard(), context);
         }
+        gate.heardOf(hint.shard(), context);
       }
     }
   }
@@ -106,7 +107,7 @@ public final class Coordinator implements Machine<Object> {
     for (Pass pass = gate.next(context); pass != null; pass = gate.next(context)) {
       jobs.admit(pass, context);
     }
-    boolean busy = jobs.size() > 0 || gate.hasQueue() || routes.needTicks();
+    boolean busy = jobs.size() > 0 || gate.needsTicks() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());
     } else if (ticking && !busy) {

@@ -10,37 +10,66 @@ import java.util.function.Consumer;
 
 /** Waiting requests. Clients take turns, so one that asks for much delays mostly itself. */
 final class FairQueue {
-  private final SequencedMap<Ref<?>, Deque<Pass>> byClient = new LinkedHashMap<>();
+  private final SequencedMap<Ref<?>, Line> byClient = new LinkedHashMap<>();
+  private int size;
+
+  /** One client's requests, the oldest first. */
+  private static final class Line {
+    final Deque<Pass> passes = new ArrayDeque<>(4);
+
+    /** Since its turns last kept up with it. */
+    int standingTicks;
+  }
 
   boolean isEmpty() {
-    return byClient.isEmpty();
+    return size == 0;
+  }
+
+  int size() {
+    return size;
   }
 
   void add(Pass pass) {
-    byClient.computeIfAbsent(pass.request.client(), _ -> new ArrayDeque<>(4)).add(pass);
+    byClient.computeIfAbsent(pass.request.client(), _ -> new Line()).passes.add(pass);
+    size++;
   }
 
-  Pass next() {
-    Map.Entry<Ref<?>, Deque<Pass>> first = byClient.pollFirstEntry();
-    Pass pass = first.getValue().removeFirst();
-    if (!first.getValue().isEmpty()) {
+  /** Of a client that is being refused, the newest goes first: it is least likely to be resent. */
+  Pass next(Refusals refusals) {
+    Map.Entry<Ref<?>, Line> first = byClient.pollFirstEntry();
+    Deque<Pass> passes = first.getValue().passes;
+    boolean newest = !passes.getFirst().request.patient() && refusals.isGreedy(first.getKey());
+    Pass pass = newest ? passes.removeLast() : passes.removeFirst();
+    if (!passes.isEmpty()) {
       byClient.putLast(first.getKey(), first.getValue());
     }
+    size--;
     return pass;
   }
 
-  /** Ages every request by a tick, and hands over those that have waited for {@code mostTicks}. */
-  void tick(int mostTicks, Consumer<Pass> overdue) {
-    for (Deque<Pass> passes : byClient.values()) {
-      for (int left = passes.size(); left > 0; left--) {
-        Pass pass = passes.removeFirst();
-        if (++pass.ticks < mostTicks) {
-          passes.addLast(pass);
+  /**
+   * Ages every request by a tick, and hands over those that have waited for too long. In overload
+   * that is soon, unless the client is patient or within its share.
+   */
+  void tick(boolean overloaded, Refusals refusals, Settings settings, Consumer<Pass> overdue) {
+    int longTicks = settings.door().periodTicks() * settings.door().growingPeriods();
+    int share = size / Math.max(1, byClient.size());
+    for (Map.Entry<Ref<?>, Line> entry : byClient.entrySet()) {
+      Line line = entry.getValue();
+      line.standingTicks = Math.min(line.standingTicks + 1, longTicks);
+      boolean excessive = 2 * line.standingTicks >= longTicks && line.passes.size() >= share;
+      boolean cut = (overloaded && excessive) || refusals.isGreedy(entry.getKey());
+      int hastyTicks = cut ? refusals.holdTicks() : settings.patienceTicks();
+      for (int left = line.passes.size(); left > 0; left--) {
+        Pass pass = line.passes.removeFirst();
+        if (++pass.ticks < (pass.request.patient() ? settings.patienceTicks() : hastyTicks)) {
+          line.passes.addLast(pass);
         } else {
+          size--;
           overdue.accept(pass);
         }
       }
     }
-    byClient.values().removeIf(Deque::isEmpty);
+    byClient.values().removeIf(line -> line.passes.isEmpty());
   }
 }

@@ -3,14 +3,16 @@ package dev.piecewise.store.coordinator;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.coordinator.Window.Measure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -18,56 +20,72 @@ import java.util.TreeMap;
  * Decides which requests begin, which wait and which are refused. No shard has heard of a request
  * that is still here, so refusing it is cheap, and true.
  *
- * <p>All requests pass the main {@link Turnstile}, which minds the quickest answers and so narrows
- * only when the whole cluster is behind. A shard that answers late gets one of its own, and what
- * waits there is in nobody else's way.
+ * <p>A request needs a place in the main {@link Turnstile} until its first answer, and one in each
+ * of its shards' until that shard's. So the main one narrows only when the whole cluster is behind,
+ * and what waits for a slow or dead shard is in nobody else's way.
  */
 final class Gate {
   private static final int LONGEST_SAMPLE_MILLIS = 1_000;
+  private static final int PROBE_GAP_MILLIS = 10;
 
   private final Settings settings;
+  private final Settings.Door door;
   private final Routes routes;
+  private final Delays delays;
   private final Turnstile main;
-  private final List<Turnstile> onlyMain;
-  private final SortedMap<Integer, Turnstile> slowShards = new TreeMap<>();
+  private final Map<Integer, Turnstile> byShard = new HashMap<>();
 
-  /** The shards' turnstiles that have a queue, and may have room. */
+  /** The shards' turnstiles that have a queue, or lately had one. */
+  private final SortedMap<Integer, Turnstile> crowded = new TreeMap<>();
+
+  /** Those of them that may have room. */
   private final Deque<Turnstile> stirred = new ArrayDeque<>();
 
+  private final Refusals refusals;
+  private final Copies copies = new Copies();
+  private final Voices voices = new Voices();
+  private int seats;
   private int waitingSeats;
+
+  /** The latest, or null. */
+  private Probe probe;
+
+  private record Probe(int shard, long sentMillis, boolean answered) {
+    boolean isOver(long nowMillis) {
+      return Math.abs(nowMillis - sentMillis)
+          >= (answered ? PROBE_GAP_MILLIS : LONGEST_SAMPLE_MILLIS);
+    }
+  }
 
   Gate(Routes routes, Settings settings) {
     this.routes = routes;
     this.settings = settings;
-    main =
-        new Turnstile(
-            settings, new Window(settings.door(), Measure.QUICKER_ANSWERS, Window.UNKNOWN));
-    onlyMain = List.of(main);
+    door = settings.door();
+    refusals = new Refusals(door);
+    delays = new Delays(door);
+    int least = door.leastRequests();
+    main = new Turnstile(Turnstile.MAIN, new Window(least, 2 * least), settings);
   }
 
-  boolean hasQueue() {
-    return waitingSeats > 0;
+  boolean needsTicks() {
+    return main.needsTicks() || !crowded.isEmpty() || refusals.needTicks();
   }
 
   /** How long shards are taking to answer, in ticks. */
   int delayTicks() {
-    return delayTicks(main);
+    return (int) (delays.usualMillis() / settings.tick().toMillis());
   }
 
-  /** The same for the owner of a slot. */
-  int delayTicks(int slot) {
-    return Math.max(delayTicks(), delayTicks(slowShards.getOrDefault(shardOf(slot), main)));
-  }
-
-  private int delayTicks(Turnstile turnstile) {
-    return (int) (turnstile.window.expectedMillis() / settings.tick().toMillis());
+  /** Whether the node that leads a route is answering, if only for other shards. */
+  boolean hears(Route route) {
+    return voices.include(route.leaderNode());
   }
 
   /** Returns a pass if the request may begin now. If not, it may yet come from {@link #next}. */
   Pass offer(Store.Request request, Context context) {
     var pass = new Pass(request);
-    if (main.isOpen()) {
-      return passShards(pass, context);
+    if (main.queue.isEmpty() && hasRoom(main)) {
+      return passMain(pass, context);
     }
     hold(pass, main, context);
     return null;
@@ -76,143 +94,204 @@ final class Gate {
   /** A request that has waited and may begin now, or null. */
   Pass next(Context context) {
     for (; !stirred.isEmpty(); stirred.removeFirst()) {
-      Pass pass = stirred.getFirst().next();
-      if (pass != null) {
+      Turnstile shard = stirred.getFirst();
+      if (!shard.queue.isEmpty() && hasRoom(shard)) {
         // It waits for one shard only. A wide request might never find room at all of them at once.
-        waitingSeats -= pass.seats;
-        return seat(pass, turnstilesOf(pass));
+        Pass pass = nextAt(shard);
+        return seat(pass, shardsOf(pass));
       }
     }
-    for (Pass pass = main.next(); pass != null; pass = main.next()) {
-      waitingSeats -= pass.seats;
-      if (passShards(pass, context) != null) {
+    while (!main.queue.isEmpty() && hasRoom(main)) {
+      Pass pass = passMain(nextAt(main), context);
+      if (pass != null) {
         return pass;
       }
     }
     return null;
   }
 
-  /**
-   * Frees the seats of a request that costs the shards nothing more for now. It may be repeated.
-   */
+  /** The same for one that has looked, and found no twin. */
+  Pass offerAgain(Pass pass, Context context) {
+    leave(pass);
+    pass.looking = false;
+    return passShards(pass, context);
+  }
+
+  /** A copy was met, or a request is so slow that those behind it will be resent. */
+  void expectCopies() {
+    if (door.adapts()) {
+      copies.expect();
+    }
+  }
+
+  /** A replica has said who leads. That ends a probe, and may have made its shard reachable. */
+  void heardOf(int shard, Context context) {
+    if (probe != null && probe.shard() == shard && !probe.answered()) {
+      delays.probed(
+          Math.clamp(context.clockMillis() - probe.sentMillis(), 0, LONGEST_SAMPLE_MILLIS));
+      probe = new Probe(shard, probe.sentMillis(), true);
+    }
+    if (crowded.containsKey(shard)) {
+      stirred.add(crowded.get(shard));
+    }
+  }
+
+  /** Frees the places of a request that costs the shards nothing more for now. May be repeated. */
   void leave(Pass pass) {
-    if (pass.seatedAt == null) {
-      return;
+    if (pass.places != null) {
+      pass.places.forEach(this::giveBack);
+      pass.places = null;
+      seats -= pass.seats;
     }
-    main.window.served(pass.seats);
-    for (Turnstile turnstile : pass.seatedAt) {
-      turnstile.window.giveBack(pass.seats);
-      if (turnstile != main && turnstile.hasQueue()) {
-        stirred.add(turnstile);
-      }
-    }
-    pass.seatedAt = null;
   }
 
-  /** The time, for {@link #heard}. Windows that take no samples need no clock. */
+  /** The time, for {@link #heard}. A fixed window needs no clock. */
   long nowMillis(Context context) {
-    return settings.door().samples() == 0 ? 0 : context.clockMillis();
+    return door.adapts() ? context.clockMillis() : 0;
   }
 
-  /** Notes how long the owner of a slot took to vote. A jump of the clock spoils a few samples. */
-  void heard(Pass pass, int slot, long askedAtMillis, Context context) {
-    long nowMillis = nowMillis(context);
-    int millis = Math.clamp(nowMillis - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
-    main.window.sample(millis, nowMillis);
-    boolean late = main.window.isLate(millis, Measure.USUAL_ANSWERS);
-    if (!late && slowShards.isEmpty()) {
+  /** Notes that the owner of a slot has done its part. A jump of the clock spoils a few samples. */
+  void heard(Pass pass, int slot, long askedAtMillis, boolean logged, Context context) {
+    if (pass.places == null || !door.adapts()) {
       return;
     }
-    int shard = shardOf(slot);
-    if (late && !slowShards.containsKey(shard)) {
-      var window = new Window(settings.door(), Measure.USUAL_ANSWERS, main.window.bestMillis());
-      slowShards.put(shard, new Turnstile(settings, window));
+    long nowMillis = context.clockMillis();
+    int millis = Math.clamp(nowMillis - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
+    voices.heard(routes.of(slot).leaderNode());
+    if (pass.places.remove(main)) {
+      delays.heard(millis, logged, main.window.isNarrow(), nowMillis);
+      if (millis > delays.promptMillis() && (probe == null || probe.isOver(nowMillis))) {
+        probe = new Probe(routes.of(slot).shard(), nowMillis, false);
+        routes.of(slot).send(new Shard.Probe(context.self(Shard.CLIENT)), context);
+      }
+      main.window.answered(millis, delays.targetMillis());
+      giveBack(main);
     }
-    Turnstile turnstile = slowShards.get(shard);
-    if (turnstile != null) {
-      turnstile.window.sample(millis, nowMillis);
-      turnstile.window.served(pass.seats);
+    Turnstile shard = turnstileOf(slot);
+    if (pass.places.remove(shard)) {
+      shard.window.answered(millis, delays.shardTargetMillis());
+      giveBack(shard);
     }
   }
 
   void tick(Context context) {
-    long nowMillis = nowMillis(context);
-    tick(main, nowMillis, context);
-    for (Turnstile turnstile : slowShards.values()) {
-      turnstile.window.compareWith(main.window);
-      tick(turnstile, nowMillis, context);
-      if (turnstile.hasQueue()) {
-        stirred.add(turnstile);
-      }
+    if (main.needsTicks()) {
+      tick(main, context);
     }
-    slowShards.values().removeIf(Turnstile::isAtRest);
+    for (Turnstile shard : crowded.values()) {
+      tick(shard, context);
+      stirred.add(shard);
+    }
+    crowded.values().removeIf(shard -> !shard.needsTicks());
+    refusals.tick();
+    voices.tick();
   }
 
-  private void tick(Turnstile turnstile, long nowMillis, Context context) {
+  private void tick(Turnstile turnstile, Context context) {
     turnstile.tick(
-        nowMillis,
-        main.isOverloaded(),
+        refusals,
         pass -> {
           waitingSeats -= pass.seats;
+          if (door.adapts() && pass.ticks < settings.patienceTicks()) {
+            refusals.refused(pass.request.client());
+          }
           refuse(pass, turnstile == main ? "refused: overload" : "refused: slow shard", context);
         });
   }
 
+  /** A shard that is down has room, since its requests are about to be refused. */
+  private boolean hasRoom(Turnstile turnstile) {
+    if (turnstile == main) {
+      return seats < door.seats() && main.window.hasRoom();
+    }
+    Route route = routes.ofShard(turnstile.key);
+    return route == null
+        || route.isDown()
+        || (route.isOpen() && seats < door.seats() && turnstile.window.hasRoom());
+  }
+
+  private Pass nextAt(Turnstile turnstile) {
+    Pass pass = turnstile.next(refusals);
+    waitingSeats -= pass.seats;
+    return pass;
+  }
+
+  private Pass passMain(Pass pass, Context context) {
+    if (pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
+      expectCopies();
+    }
+    pass.looking = pass.request.command() instanceof Command.RunOnce && copies.spend();
+    return passShards(pass, context);
+  }
+
   private Pass passShards(Pass pass, Context context) {
-    List<Turnstile> turnstiles = turnstilesOf(pass);
-    for (Turnstile turnstile : turnstiles) {
-      if (turnstile != main && !turnstile.isOpen()) {
-        hold(pass, turnstile, context);
+    List<Turnstile> shards = shardsOf(pass);
+    for (Turnstile shard : shards) {
+      if (!shard.queue.isEmpty() || !hasRoom(shard)) {
+        hold(pass, shard, context);
         return null;
       }
     }
-    return seat(pass, turnstiles);
+    return seat(pass, shards);
   }
 
-  private static Pass seat(Pass pass, List<Turnstile> turnstiles) {
-    turnstiles.forEach(turnstile -> turnstile.window.take(pass.seats));
-    pass.seatedAt = turnstiles;
+  private Pass seat(Pass pass, List<Turnstile> shards) {
+    pass.places = shards;
+    pass.places.add(main);
+    for (Turnstile turnstile : pass.places) {
+      turnstile.window.take();
+    }
+    seats += pass.seats;
+    refusals.admitted();
     return pass;
+  }
+
+  private void giveBack(Turnstile turnstile) {
+    turnstile.window.giveBack();
+    if (turnstile != main && !turnstile.queue.isEmpty()) {
+      stirred.add(turnstile);
+    }
   }
 
   /** Neither heavy requests nor the queues of slow shards may fill the room that all share. */
   private void hold(Pass pass, Turnstile turnstile, Context context) {
-    int mostSeats = settings.door().waitingSeats();
+    int mostSeats = door.waitingSeats();
     if (waitingSeats >= (turnstile == main && pass.seats == 1 ? mostSeats : mostSeats * 3 / 4)) {
       refuse(pass, "refused: too much work", context);
-    } else {
-      context.mark(turnstile == main ? "waited at the gate" : "waited for a slow shard");
-      waitingSeats += pass.seats;
-      turnstile.add(pass);
+      return;
     }
+    context.mark(turnstile == main ? "waited at the gate" : "waited for a slow shard");
+    waitingSeats += pass.seats;
+    if (turnstile != main && !turnstile.needsTicks()) {
+      crowded.put(turnstile.key, turnstile);
+    }
+    turnstile.add(pass);
   }
 
-  private List<Turnstile> turnstilesOf(Pass pass) {
-    if (slowShards.isEmpty()) {
-      return onlyMain;
+  private List<Turnstile> shardsOf(Pass pass) {
+    var shards = new ArrayList<Turnstile>(4);
+    if (!door.adapts()) {
+      return shards;
     }
-    var turnstiles = new ArrayList<>(onlyMain);
     if (pass.request.command() instanceof Command.RunOnce once) {
-      addTurnstile(Slots.of(once.id()), turnstiles);
+      shards.add(turnstileOf(Slots.of(once.id())));
     }
-    for (Op op : pass.ops()) {
-      addTurnstile(Slots.of(op.key()), turnstiles);
+    for (Op op : pass.looking ? List.<Op>of() : pass.ops()) {
+      Turnstile shard = turnstileOf(Slots.of(op.key()));
+      if (!shards.contains(shard)) {
+        shards.add(shard);
+      }
     }
-    return turnstiles;
+    return shards;
   }
 
-  private void addTurnstile(int slot, List<Turnstile> turnstiles) {
-    Turnstile turnstile = slowShards.get(shardOf(slot));
-    if (turnstile != null && !turnstiles.contains(turnstile)) {
-      turnstiles.add(turnstile);
-    }
+  private Turnstile turnstileOf(int slot) {
+    return byShard.computeIfAbsent(
+        routes.of(slot).shard(),
+        shard -> new Turnstile(shard, new Window(1, door.firstForAShard()), settings));
   }
 
-  private int shardOf(int slot) {
-    return routes.map().ownerOf(slot).shard();
-  }
-
-  private static void refuse(Pass pass, String why, Context context) {
+  private void refuse(Pass pass, String why, Context context) {
     context.mark(why);
     context.send(pass.request.client(), new Store.Reply(pass.request.tag(), new Answer.TryAgain()));
   }

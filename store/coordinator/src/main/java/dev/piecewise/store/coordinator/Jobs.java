@@ -12,15 +12,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The open requests, and when each is started, resent, retried or given up. A job begins a new
  * round only when its last one has ended or cannot write, so it takes effect at most once.
  */
 final class Jobs {
-  /** With so many slow jobs here, clients are likely to be resending everywhere. */
-  private static final int TELLING_SLOW_JOBS = 8;
+  /** For so many times the wait before a resend, a node that answers at all is not chased. */
+  private static final int TRUSTING_PERIODS = 4;
 
   /** Small reads do not pay for the memory that large ones have taken. */
   private static final int LIGHT_RESULT_BYTES = 4 << 10;
@@ -34,7 +33,6 @@ final class Jobs {
   private final Map<Long, Job> running = new LinkedHashMap<>();
 
   private final List<Job> parked = new ArrayList<>();
-  private boolean twinsAreLikely;
 
   private int parkedSeats;
   private long resultBytes;
@@ -51,11 +49,14 @@ final class Jobs {
   }
 
   void admit(Pass pass, Context context) {
-    Errand errand = Errand.of(pass.request.command(), settings);
-    if (twinsAreLikely) {
+    Errand errand =
+        pass.job != null ? pass.job.errand : Errand.of(pass.request.command(), settings);
+    // What has waited for a shard may have been resent meanwhile.
+    if (pass.looking || pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
       errand.expectTwin();
     }
-    start(new Job(pass, errand, attempts.age(context)), context);
+    pass.job = new Job(pass, errand, attempts.age(context));
+    start(pass.job, context);
   }
 
   private void start(Job job, Context context) {
@@ -95,12 +96,22 @@ final class Jobs {
     }
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
-      gate.heard(job.pass, voted.slot(), job.askedAtMillis, context);
+      tellGate(job, voted, context);
     }
     if (whole.isPresent()) {
       conclude(job, whole.get(), context);
     } else {
       weighResults(job, context);
+    }
+  }
+
+  /** After a refusal or a look for a twin, the shard's real work is still to come. */
+  private void tellGate(Job job, Shard.Voted voted, Context context) {
+    if (voted.vote() instanceof Vote.Known) {
+      gate.expectCopies();
+    }
+    if (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary()) {
+      gate.heard(job.pass, voted.slot(), job.askedAtMillis, job.round instanceof Ballot, context);
     }
   }
 
@@ -131,7 +142,15 @@ final class Jobs {
       job.ticks = job.errand.isWary() ? job.ticks : 0;
       job.errand
           .learn(reply)
-          .ifPresentOrElse(answer -> answer(job, answer, context), () -> start(job, context));
+          .ifPresentOrElse(answer -> answer(job, answer, context), () -> goOn(job, context));
+    }
+  }
+
+  private void goOn(Job job, Context context) {
+    if (!job.pass.looking) {
+      start(job, context);
+    } else if (gate.offerAgain(job.pass, context) != null) {
+      admit(job.pass, context);
     }
   }
 
@@ -149,17 +168,15 @@ final class Jobs {
   void tick(Context context) {
     parked.forEach(job -> job.ticks++);
     List.copyOf(running.values()).forEach(job -> tick(job, context));
-    twinsAreLikely =
-        Stream.concat(running.values().stream(), parked.stream())
-                .filter(job -> job.ticks >= settings.resendTicks())
-                .count()
-            >= TELLING_SLOW_JOBS;
     startParked(context);
   }
 
   private void tick(Job job, Context context) {
     job.ticks++;
     job.roundTicks++;
+    if (job.ticks >= Copies.NEARLY_RESENT_TICKS) {
+      gate.expectCopies();
+    }
     int overdueTicks = job.ticks - settings.patienceTicks();
     if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
       giveUp(job, endRound(job).mayWrite(), context);
@@ -172,17 +189,22 @@ final class Jobs {
   }
 
   private void chase(Job job, Context context) {
+    if (job.errand.isWary()) {
+      // It waits for its twin, which has places of its own.
+      gate.leave(job.pass);
+    }
     List<Round.Call> calls = job.round.unanswered();
     int periods = job.roundTicks / settings.resendTicks();
     boolean due = job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1;
     for (Round.Call call : calls) {
+      Route route = routes.of(call.slot());
+      if (gate.hears(route) && periods < TRUSTING_PERIODS) {
+        continue;
+      }
       routes.noteSilence(call.slot(), context);
       standAsideIfAway(job, call.slot());
       // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
-      Route route = routes.of(call.slot());
-      if (due
-          && !route.isSoughtFor(settings.quietTicks())
-          && job.roundTicks > 2 * gate.delayTicks(call.slot())) {
+      if (due && !route.isSoughtFor(settings.quietTicks())) {
         context.mark("resent");
         route.send(call.request(), context);
       }
@@ -191,7 +213,7 @@ final class Jobs {
 
   /** What waits for a shard without a leader must not keep out the work for the others. */
   private void standAsideIfAway(Job job, int slot) {
-    if (routes.of(slot).isSoughtFor(settings.resendTicks() + 2 * gate.delayTicks())) {
+    if (routes.of(slot).isSoughtFor(settings.quietTicks() + 2 * gate.delayTicks())) {
       gate.leave(job.pass);
     }
   }

@@ -16,8 +16,14 @@ final class Pass {
   /** How long it has waited to be let in. */
   int ticks;
 
-  /** Null before it is let in, and after it has given its seats back. */
-  List<Turnstile> seatedAt;
+  /** Where it still has a place. Null before it is let in, and after it has left. */
+  List<Turnstile> places;
+
+  /** Whether it is let in only to look its id up, and so needs no shard but that one. */
+  boolean looking;
+
+  /** Null until it is first let in. */
+  Job job;
 
   Pass(Store.Request request) {
     this.request = request;

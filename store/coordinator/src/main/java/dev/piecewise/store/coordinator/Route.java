@@ -125,9 +125,8 @@ final class Route {
     if (searchTicks > settings.downTicks() + settings.resendTicks()) {
       searchTicks = settings.downTicks() + 1;
     }
-    // An election usually ends within a few ticks; one that does not is asked about less often.
-    int period = isDown() ? settings.resendTicks() : settings.quietTicks();
-    if (searchTicks <= settings.resendTicks() || searchTicks % period == 0) {
+    // A replica that was asked tells of the next leader by itself, so this is only against loss.
+    if (searchTicks == 2 || searchTicks % settings.resendTicks() == 0) {
       probe(context);
     }
   }

@@ -45,6 +45,11 @@ final class Routes {
     return byShard.get(map.ownerOf(slot).shard());
   }
 
+  /** Null if the map has no such shard. */
+  Route ofShard(int shard) {
+    return byShard.get(shard);
+  }
+
   void noteSilence(int slot, Context context) {
     Route route = of(slot);
     route.noteSilence(context);

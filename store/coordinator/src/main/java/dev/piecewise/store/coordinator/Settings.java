@@ -26,36 +26,39 @@ public record Settings(
     int pageKeys) {
 
   /**
-   * How much work is let in. It is counted in seats: one for a small request, and more for one that
-   * is wide or heavy.
+   * How much work is let in. Memory is counted in seats: one for a small request, and more for one
+   * that is wide or heavy.
    *
    * @param seats the most that may be under way, and the most that may wait for a shard's leader
-   * @param leastSeats a window never shrinks below this
+   * @param leastRequests the main window never shrinks below this
+   * @param firstForAShard how wide a shard's window is at first; 0 if shards have none, and no
+   *     window moves
    * @param waitingSeats requests that would make the queues longer are answered {@code TryAgain}
    * @param resultBytes the most that unfinished rounds may have read between them
-   * @param samples how many delays a window is judged by; with none, windows never shrink
-   * @param periodTicks how often it is judged
-   * @param latePeriods how many periods in a row must be late before it first shrinks
-   * @param slackMillis how much later than at their best answers may come
-   * @param standingTicks a queue that lasts so long is no burst, and is cut short
-   * @param holdTicks how long a request that is not patient then waits
+   * @param slackMillis how much later than twice their best answers may come
+   * @param periodTicks how often a queue is measured
+   * @param growingPeriods a queue that grows for so many is no burst, and is cut short
+   * @param holdTicks how long a request that is not patient then waits, at least
    */
   public record Door(
       int seats,
-      int leastSeats,
+      int leastRequests,
+      int firstForAShard,
       int waitingSeats,
       long resultBytes,
-      int samples,
-      int periodTicks,
-      int latePeriods,
       int slackMillis,
-      int standingTicks,
+      int periodTicks,
+      int growingPeriods,
       int holdTicks) {
-    static final Door PRODUCTION = new Door(8_192, 4, 65_536, 64 << 20, 128, 10, 3, 20, 30, 2);
+    static final Door PRODUCTION = new Door(8_192, 16, 4, 65_536, 64 << 20, 20, 10, 3, 2);
 
     /** So many seats, and no queue. */
     public static Door fixed(int seats) {
-      return new Door(seats, seats, 0, PRODUCTION.resultBytes, 0, 1, 1, 0, 1, 1);
+      return new Door(seats, seats, 0, 0, PRODUCTION.resultBytes, 0, 1, 1, 1);
+    }
+
+    boolean adapts() {
+      return firstForAShard > 0;
     }
   }
 

@@ -3,70 +3,87 @@ package dev.piecewise.store.coordinator;
 import java.util.function.Consumer;
 
 /**
- * A {@link Window}, and the requests that wait for room in it. A queue that comes and goes is a
- * burst, and all of it waits. One that stands is overload: then only the patient wait, and the rest
- * are refused unless their turn comes at once.
+ * A {@link Window}, and the requests that wait for room in it. A queue that drains is a burst or a
+ * stall, and all of it waits. One whose length and waits both grow while it is being served is
+ * overload, and is cut. Copies alone would swell its length, and a burst its waits.
  */
 final class Turnstile {
+  /** The key of the main turnstile, where a shard's has its number. */
+  static final int MAIN = -1;
+
+  /** A queue that is served for so long without an end is cut even if it does not grow. */
+  private static final int LONGEST_DRAIN_PERIODS = 20;
+
+  final int key;
   final Window window;
+  final FairQueue queue = new FairQueue();
 
   private final Settings settings;
-  private final FairQueue patient = new FairQueue();
-  private final FairQueue hasty = new FairQueue();
 
-  /** How many more seats the patient have had than the hasty, while both kinds waited. */
-  private int patientLead;
+  /** Null while there has been no queue for a period. */
+  private Trend trend;
 
-  /** Rises while there is a queue, and falls while there is none. */
-  private int standingTicks;
+  private static final class Trend {
+    int ticks;
+    int served;
+    int waitedTicks;
+    boolean stood;
 
-  Turnstile(Settings settings, Window window) {
-    this.settings = settings;
+    int waitTicksBefore = -1;
+    int lengthBefore;
+    int periods;
+    int growingPeriods;
+    boolean overloaded;
+  }
+
+  Turnstile(int key, Window window, Settings settings) {
+    this.key = key;
     this.window = window;
+    this.settings = settings;
   }
 
-  boolean hasQueue() {
-    return !patient.isEmpty() || !hasty.isEmpty();
-  }
-
-  boolean isOpen() {
-    return window.hasRoom() && !hasQueue();
-  }
-
-  boolean isAtRest() {
-    return window.isAtRest() && standingTicks == 0 && !hasQueue();
+  boolean needsTicks() {
+    return trend != null;
   }
 
   void add(Pass pass) {
-    (pass.request.patient() ? patient : hasty).add(pass);
+    trend = trend == null ? new Trend() : trend;
+    queue.add(pass);
   }
 
-  /** The request whose turn has come, or null. */
-  Pass next() {
-    if (!window.hasRoom() || !hasQueue()) {
-      return null;
-    }
-    if (patient.isEmpty() || hasty.isEmpty()) {
-      return (patient.isEmpty() ? hasty : patient).next();
-    }
-    Pass pass = (patientLead < 0 ? patient : hasty).next();
-    patientLead += pass.request.patient() ? pass.seats : -pass.seats;
+  Pass next(Refusals refusals) {
+    Pass pass = queue.next(refusals);
+    trend.served++;
+    trend.waitedTicks += pass.ticks;
     return pass;
   }
 
-  boolean isOverloaded() {
-    return standingTicks >= settings.door().standingTicks();
+  void tick(Refusals refusals, Consumer<Pass> refuse) {
+    trend.stood |= !queue.isEmpty();
+    queue.tick(trend.overloaded, refusals, settings, refuse);
+    if (++trend.ticks == settings.door().periodTicks()) {
+      endPeriod();
+    }
   }
 
-  /**
-   * @param shedding whether to cut the queue short even if it is new. A connection replies in
-   *     order, so one request that waits holds up the refusals behind it
-   */
-  void tick(long nowMillis, boolean shedding, Consumer<Pass> refuse) {
-    Settings.Door door = settings.door();
-    window.tick(nowMillis);
-    standingTicks = Math.clamp(standingTicks + (hasQueue() ? 1 : -1), 0, 2 * door.standingTicks());
-    patient.tick(settings.patienceTicks(), refuse);
-    hasty.tick(shedding || isOverloaded() ? door.holdTicks() : settings.patienceTicks(), refuse);
+  private void endPeriod() {
+    if (queue.isEmpty() && !(trend.overloaded && trend.stood)) {
+      trend = null;
+      return;
+    }
+    if (trend.served > 0 && !trend.overloaded) {
+      int waitTicks = trend.waitedTicks / trend.served;
+      int change = waitTicks > trend.waitTicksBefore && queue.size() > trend.lengthBefore ? 1 : -1;
+      trend.growingPeriods = Math.max(0, trend.growingPeriods + change);
+      trend.overloaded =
+          trend.growingPeriods >= settings.door().growingPeriods()
+              || ++trend.periods == LONGEST_DRAIN_PERIODS;
+      trend.waitTicksBefore = waitTicks;
+    }
+    trend.lengthBefore = queue.size();
+    trend.ticks = 0;
+    trend.served = 0;
+    trend.waitedTicks = 0;
+    trend.stood = false;
   }
 }

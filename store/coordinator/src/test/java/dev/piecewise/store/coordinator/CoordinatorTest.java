@@ -140,7 +140,8 @@ class CoordinatorTest {
 
   @Test
   void workBeyondTheLimitIsRefused() {
-    for (int count = 0; count <= Window.FIRST_SEATS + Rig.SETTINGS.door().waitingSeats(); count++) {
+    Settings.Door door = Rig.SETTINGS.door();
+    for (int count = 0; count <= door.firstForAShard() + door.waitingSeats() * 3 / 4; count++) {
       rig.ask(TRANSFER);
     }
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());

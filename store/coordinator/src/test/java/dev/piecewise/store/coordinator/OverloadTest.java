@@ -16,7 +16,7 @@ class OverloadTest {
   private final Crowd crowd = new Crowd(CAPACITY);
 
   @ParameterizedTest
-  @ValueSource(ints = {2_000, 20_000})
+  @ValueSource(ints = {2_000, 20_000, 100_000})
   void atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed(int capacity) {
     var sized = new Crowd(capacity);
     Stream users = sized.spreadFrom(0);
@@ -51,7 +51,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100, 300})
+  @ValueSource(ints = {100, 300, 500})
   void nothingIsRefusedWhileAQuarterOfTheShardsElectLeaders(int stallMillis) {
     Stream users = running(0.5 * CAPACITY);
     Arrays.fill(crowd.deadUntilMillis, 0, Crowd.SHARDS / 4, 1_000 + stallMillis);
@@ -99,19 +99,19 @@ class OverloadTest {
     assertThat(loaders.refused.size()).isZero();
     crowd.run(2);
     assertThat(loaders.refused.size()).isZero();
-    assertThat(users.refused.size()).isLessThan(users.served.size() / 20);
+    assertThat(users.refused.size()).isZero();
     assertThat(loaders.served.size() / 2).isGreaterThan(CAPACITY * 7 / 10);
     assertThat(percentile(users.served, 99)).isLessThan(120);
   }
 
   @Test
-  void itIsTheGreedyClientThatIsRefusedAndHardlyTheModestOne() {
+  void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
     Stream modest = running(CAPACITY / 10.0);
     Stream greedy = running(3 * CAPACITY);
     crowd.run(2);
     crowd.run(2);
     assertThat(greedy.refused.size()).isPositive();
-    assertThat(modest.refused.size()).isLessThan(modest.served.size() / 100);
+    assertThat(modest.refused.size()).isZero();
   }
 
   @Test

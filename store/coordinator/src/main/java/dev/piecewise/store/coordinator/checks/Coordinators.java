@@ -36,7 +36,7 @@ public final class Coordinators {
   static final Settings CROWDED =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Door(2, 1, 4, 1 << 20, 1, 1, 1, 0, 2, 1),
+          new Settings.Door(2, 1, 1, 4, 1 << 20, 0, 1, 1, 1),
           2,
           1,
           1,
@@ -47,8 +47,7 @@ public final class Coordinators {
 
   /** Hasty, with one seat and room for one to wait. */
   static final Settings QUEUEING =
-      new Settings(
-          TICK, new Settings.Door(1, 1, 1, 1 << 20, 0, 1, 1, 0, 1, 1), 0, 1, 1, 1, 1, 1, 9);
+      new Settings(TICK, new Settings.Door(1, 1, 0, 1, 1 << 20, 0, 1, 1, 1), 0, 1, 1, 1, 1, 1, 9);
 
   private Coordinators() {}
 
