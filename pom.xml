@@ -24,6 +24,7 @@
     <module>store/proof</module>
     <module>audit</module>
     <module>examples</module>
+    <module>examples/microraft</module>
     <module>cli</module>
     <module>fuzz</module>
     <module>mutants</module>

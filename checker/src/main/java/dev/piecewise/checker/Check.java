@@ -1,5 +1,7 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.checker.drive.Library;
+import dev.piecewise.checker.drive.Playback;
 import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
@@ -32,6 +34,7 @@ public final class Check implements Cloneable {
 
   private final String name;
   private Piece subject;
+  private Library library;
   private Piece model;
   private Piece environment;
   private Faults faults = Faults.lossy();
@@ -59,6 +62,11 @@ public final class Check implements Cloneable {
   /** The piece under test. */
   public Check of(Piece piece) {
     return change(check -> check.subject = piece);
+  }
+
+  /** Tests code whose state cannot be copied, in the place of a piece. */
+  public Check drives(Library foreign) {
+    return of(Piece.real(foreign.name())).change(check -> check.library = foreign);
   }
 
   /** The piece under test must do nothing visible that this model cannot. */
@@ -175,7 +183,9 @@ public final class Check implements Cloneable {
   }
 
   public Replay replay(Path trace, Options options) {
-    return Replayer.replay(this, TraceFile.read(trace), options);
+    return library == null
+        ? Replayer.replay(this, TraceFile.read(trace), options)
+        : Playback.replay(this, TraceFile.read(trace), options);
   }
 
   public String name() {
@@ -192,6 +202,10 @@ public final class Check implements Cloneable {
           "The check %s has nothing to test. Give it a piece with of(...).", name);
     }
     return subject;
+  }
+
+  public Optional<Library> library() {
+    return Optional.ofNullable(library);
   }
 
   public Optional<Piece> model() {

@@ -1,5 +1,6 @@
 package dev.piecewise.checker;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -29,6 +30,16 @@ public record Violation(Kind kind, String promise, String blames, String detail)
 
   public Violation {
     promise = promise.replaceAll("\\R", " ");
+  }
+
+  /** That of a check which never got to some of its goals or marks. */
+  public static Violation unreached(List<String> missing, String piece) {
+    return new Violation(
+        Kind.UNREACHED,
+        "never reaches " + String.join(", ", missing),
+        piece,
+        "The check tests less than it says. Raise its bounds, or see what keeps the pieces from"
+            + " getting there.");
   }
 
   /** The kind and the promise, which together identify a violation. */

@@ -48,7 +48,9 @@ public final class Drift {
     Check check = result.check();
     Optional<Finding> ownModel = Optional.empty();
     Optional<Finding> neighbours = Optional.empty();
-    if (result.trace().isEmpty() || !DIAGNOSED.contains(violation.kind())) {
+    if (result.trace().isEmpty()
+        || check.library().isPresent()
+        || !DIAGNOSED.contains(violation.kind())) {
       return new Diagnosis(violation.blames(), ownModel, neighbours);
     }
     try (var budget = new Budget(options, Objects.requireNonNullElse(options.time(), USUAL_TIME))) {

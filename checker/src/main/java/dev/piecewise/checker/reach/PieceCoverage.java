@@ -27,6 +27,7 @@ public record PieceCoverage(String piece, List<Count> counts) {
   public static List<PieceCoverage> of(List<Check> checks, Set<Reached.Item> reached) {
     List<Part> parts =
         checks.stream()
+            .filter(check -> check.library().isEmpty())
             .flatMap(check -> check.surrounding(check.subject()).composition().parts().stream())
             .toList();
     Set<Interface<?>> faces = parts.stream().flatMap(Part::faces).collect(Collectors.toSet());

@@ -7,6 +7,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.drive.Reexecution;
 import dev.piecewise.checker.packed.Catalog;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
@@ -62,6 +63,9 @@ public final class Checker {
   }
 
   public Result run() {
+    if (check.library().isPresent()) {
+      return new Reexecution(check, options, share, onViolation).run();
+    }
     try (var crew = new Crew(options)) {
       session = new Session(check, options, crew, new Allowance(options, share));
       if (isOnAgenda() && check.search().samples()) {
@@ -287,12 +291,7 @@ public final class Checker {
   }
 
   private Violation neverReaches(List<String> missing) {
-    return new Violation(
-        Violation.Kind.UNREACHED,
-        "never reaches " + String.join(", ", missing),
-        session.wiring.subjectName(),
-        "The check tests less than it says. Raise its bounds, or see what keeps the pieces from"
-            + " getting there.");
+    return Violation.unreached(missing, session.wiring.subjectName());
   }
 
   private Result result(Verdict verdict, Violation violation, Path trace) {

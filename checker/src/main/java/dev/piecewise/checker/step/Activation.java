@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** One run of one handler. Both kinds of search go through here, so they agree on what it does. */
-public final class Activation implements ModelContext, Disk {
+public final class Activation implements ModelContext, Disk, Handler {
   /** A handler that calls its context more often than this is taken to be in an endless loop. */
   private static final int MOST_EFFECTS = 100_000;
 
@@ -130,12 +130,14 @@ public final class Activation implements ModelContext, Disk {
   }
 
   /** What to report if this never ends. */
-  Violation hang(String detail) {
+  @Override
+  public Violation hang(String detail) {
     return new Violation(Kind.HANG, handler() + " never returns", piece(), detail);
   }
 
   /** The step so far, or null if it is a model's step in explaining another. */
-  Step step() {
+  @Override
+  public Step step() {
     return wiring.explaining ? null : new Step(input, choices.made(), Step.WHOLE);
   }
 

@@ -60,7 +60,7 @@ public final class Crew implements AutoCloseable {
                 Worker.rest();
               }
             });
-    var ticks = new IdentityHashMap<Activation, Integer>();
+    var ticks = new IdentityHashMap<Handler, Integer>();
     while (true) {
       try {
         return future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -72,11 +72,11 @@ public final class Crew implements AutoCloseable {
     }
   }
 
-  private void tick(IdentityHashMap<Activation, Integer> ticks) {
+  private void tick(IdentityHashMap<Handler, Integer> ticks) {
     var before = new IdentityHashMap<>(ticks);
     ticks.clear();
     for (Worker worker : workers) {
-      Activation running = worker.running.get();
+      Handler running = worker.running.get();
       if (running == null) {
         continue;
       }

@@ -8,7 +8,7 @@ import java.util.function.Function;
 public final class Worker extends Thread {
   private static final long STACK_BYTES = 8 << 20;
 
-  final AtomicReference<Activation> running = new AtomicReference<>();
+  final AtomicReference<Handler> running = new AtomicReference<>();
 
   /** The steps that led to the running handler. Its own step is passed in, if it is a real one. */
   volatile Function<Step, List<Step>> whereabouts = _ -> List.of();
@@ -37,9 +37,10 @@ public final class Worker extends Thread {
     }
   }
 
-  static void enter(Activation activation) {
+  /** Shows the watchdog a call that begins, or null when it has ended. */
+  public static void enter(Handler handler) {
     if (currentThread() instanceof Worker worker) {
-      worker.running.lazySet(activation);
+      worker.running.lazySet(handler);
     }
   }
 

@@ -1,0 +1,147 @@
+package dev.piecewise.checker.drive;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.Turns;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** For the checker's own use: runs one check of a library, and says how far it got. */
+public final class Reexecution {
+  private final Check check;
+  private final Options options;
+  private final Turns.Share share;
+  private final Runnable onViolation;
+  private final Subject subject;
+  private final Allowance allowance;
+  private final Tally tally;
+
+  /**
+   * Starts the clock.
+   *
+   * @param share null unless it shares its time with other checks
+   * @param onViolation runs before a trace is shortened
+   */
+  public Reexecution(Check check, Options options, Turns.Share share, Runnable onViolation) {
+    this.check = check;
+    this.options = options;
+    this.share = share;
+    this.onViolation = onViolation;
+    subject = new Subject(check);
+    allowance = new Allowance(options, share);
+    tally = new Tally(subject);
+  }
+
+  /** Searches, and writes a trace if it finds a violation. */
+  public Result run() {
+    try (var crew = new Crew(options)) {
+      crew.supervise(() -> search(crew));
+      if (tally.failure() == null) {
+        return held();
+      }
+      onViolation.run();
+      return crew.supervise(() -> violated(tally.failure()));
+    } catch (Counterexample hang) {
+      onViolation.run();
+      return hung(hang.violation, subject.hangingSteps());
+    } catch (GaveUp gaveUp) {
+      return result(Verdict.INCONCLUSIVE, gaveUp.getMessage() + ", after " + tally, null, null);
+    }
+  }
+
+  private Tally search(Crew crew) {
+    if (check.search() instanceof Search.Deep deep) {
+      new Sampler(subject, deep, options, allowance, tally).run(crew);
+    } else {
+      new Enumerator(subject, allowance, tally).run();
+    }
+    return tally;
+  }
+
+  private Result held() {
+    boolean samples = check.search().samples();
+    String covered =
+        (samples ? "" : "all ") + tally + " within " + check.describe(check.search().bounds());
+    List<String> missing = subject.coverage.missing();
+    String names = String.join(", ", missing);
+    if (tally.runs.sum() == 0) {
+      return result(Verdict.INCONCLUSIVE, "ran out of time before its first run", null, null);
+    } else if (missing.isEmpty()) {
+      return result(samples ? Verdict.SAMPLED : Verdict.EXHAUSTED, covered, null, null);
+    } else if (samples && allowance.isTimed()) {
+      boolean gotSomewhere = missing.size() < check.goals().size() + check.marks().size();
+      return result(
+          gotSomewhere ? Verdict.SAMPLED : Verdict.INCONCLUSIVE,
+          covered + "; ran out of time before reaching " + names,
+          null,
+          null);
+    }
+    return result(
+        Verdict.VIOLATED, covered, Violation.unreached(missing, check.subject().name()), null);
+  }
+
+  private Result violated(Tally.Failure failure) {
+    Violation violation = failure.violation();
+    Execution shown = subject.repeat(failure.steps());
+    if (violation.kind() != Violation.Kind.NONDETERMINISM) {
+      if (Subject.headlineOf(shown).equals(violation.headline())) {
+        shown = subject.repeat(new Trimmer(subject, shown).shorten().steps);
+      }
+      // Code that is not deterministic explains any other symptom.
+      Violation difference =
+          Subject.headlineOf(shown).equals(violation.headline())
+              ? subject.audit(shown)
+              : subject.unrepeatable(violation.headline(), Subject.headlineOf(shown));
+      violation = difference == null ? shown.violation() : difference;
+    }
+    String summary =
+        "in run %d, after %s; its %d steps were shortened to %d"
+            .formatted(failure.run() + 1, tally, failure.steps().size(), shown.steps.size());
+    return result(Verdict.VIOLATED, summary, violation, write(violation, Subject.entriesOf(shown)));
+  }
+
+  /** The last step is named and not taken. */
+  private Result hung(Violation violation, List<Taken> steps) {
+    Execution before = subject.repeat(steps.subList(0, steps.size() - 1));
+    List<Trace.Entry> entries = Subject.entriesOf(before);
+    Move last = Subject.counterpart(steps.getLast(), before);
+    if (last != null) {
+      entries.add(
+          new Trace.Entry(before.nameOf(last), steps.getLast().choices(), Step.WHOLE, List.of()));
+    }
+    return result(Verdict.VIOLATED, "after " + tally, violation, write(violation, entries));
+  }
+
+  private Path write(Violation violation, List<Trace.Entry> entries) {
+    String suite = options.suite() == null ? "" : options.suite().getName();
+    return TraceFile.write(
+        new Trace(check.name(), suite, violation.headline(), entries), violation, options.traces());
+  }
+
+  private Result result(Verdict verdict, String summary, Violation violation, Path trace) {
+    return new Result(
+        check,
+        verdict,
+        0,
+        0,
+        tally.runs.sum(),
+        tally.steps.sum(),
+        share == null ? allowance.elapsedSeconds() : share.usedSeconds(),
+        subject.coverage.cutBy(),
+        summary,
+        Optional.ofNullable(violation),
+        Optional.ofNullable(trace));
+  }
+}

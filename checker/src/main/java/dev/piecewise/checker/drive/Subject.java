@@ -1,0 +1,138 @@
+package dev.piecewise.checker.drive;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Coverage;
+import dev.piecewise.checker.step.Handler;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.machine.Crash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A check of a library, and what all its executions share. */
+final class Subject {
+  final Check check;
+  final Library library;
+  final Coverage coverage;
+
+  private volatile Execution hanging;
+
+  Subject(Check check) {
+    this.check = check;
+    library = check.library().orElseThrow();
+    coverage = new Coverage(check);
+    // What is declared and then ignored would make a pass say more than it means.
+    Bounds bounds = check.search().bounds();
+    refuse(check.model().isPresent(), "refines: let the driver keep a model, such as Linearizable");
+    refuse(check.environment().isPresent(), "within");
+    refuse(!check.finishes().isEmpty(), "finishes");
+    refuse(check.clockReadings().size() > 1, "clockReadings");
+    refuse(check.search() instanceof Search.Staged, "a staged search");
+    refuse(check.faults().network() == Faults.Network.STICKY, "a sticky network");
+    refuse(!Set.of(Crash.INTACT_DISK).containsAll(check.faults().crashes()), "damaged disks");
+    refuse(
+        bounds.most(Limit.IN_FLIGHT) != Bounds.UNLIMITED
+            || bounds.most(Limit.QUEUED) != Bounds.UNLIMITED,
+        "bounds on waiting messages: see onlyWhile");
+  }
+
+  private void refuse(boolean declared, String what) {
+    if (declared) {
+      throw new CompositionError(
+          "The check %s drives a library, so it cannot have %s.", check.name(), what);
+    }
+  }
+
+  /** For the step that an execution is about to take. */
+  Handler watch(Execution execution) {
+    return new Handler() {
+      @Override
+      public Violation hang(String detail) {
+        hanging = execution;
+        return new Violation(
+            Violation.Kind.HANG, library.name() + " never returns", library.name(), detail);
+      }
+
+      @Override
+      public Step step() {
+        return null;
+      }
+    };
+  }
+
+  /** The steps of the execution that the watchdog gave up on, with the one that hangs. */
+  List<Taken> hangingSteps() {
+    return List.copyOf(hanging.steps);
+  }
+
+  /** Takes the very same steps on fresh objects and writes them down, as far as that goes. */
+  Execution repeat(List<Taken> steps) {
+    var execution = new Execution(this, true);
+    for (Taken step : steps) {
+      Move same = counterpart(step, execution);
+      if (same == null) {
+        break;
+      }
+      execution.take(same, step.choices());
+    }
+    return execution;
+  }
+
+  /** The possible move that has the number of another execution's, or null. */
+  static Move counterpart(Taken step, Execution execution) {
+    for (Move move : execution.possibleAt(step.move().node)) {
+      if (move.number == step.move().number && move.likeness().equals(step.move().likeness())) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  /** Repeats an execution that was written down. Returns how the two differ, or null. */
+  Violation audit(Execution first) {
+    Execution second = repeat(first.steps);
+    List<Trace.Entry> before = entriesOf(first);
+    List<Trace.Entry> now = entriesOf(second);
+    for (int at = 0; at < before.size(); at++) {
+      if (at == now.size() || !before.get(at).equals(now.get(at))) {
+        return unrepeatable(
+            "At first:\n"
+                + before.get(at).text(at + 1)
+                + "Then:\n"
+                + (at == now.size() ? "that step was not possible\n" : now.get(at).text(at + 1)));
+      }
+    }
+    return headlineOf(first).equals(headlineOf(second))
+        ? null
+        : unrepeatable(headlineOf(first), headlineOf(second));
+  }
+
+  Violation unrepeatable(String firstEnd, String secondEnd) {
+    return unrepeatable("It ended in \"%s\", and then in \"%s\".\n".formatted(firstEnd, secondEnd));
+  }
+
+  Violation unrepeatable(String how) {
+    return new Violation(
+        Violation.Kind.NONDETERMINISM,
+        "a run did not repeat",
+        library.name(),
+        how + "Look for static state, identity hashes, and clocks or randomness of its own.");
+  }
+
+  static String headlineOf(Execution execution) {
+    return execution.violation() == null ? "nothing" : execution.violation().headline();
+  }
+
+  static List<Trace.Entry> entriesOf(Execution execution) {
+    var entries = new ArrayList<Trace.Entry>();
+    execution.steps.forEach(step -> entries.add(step.entry()));
+    return entries;
+  }
+}

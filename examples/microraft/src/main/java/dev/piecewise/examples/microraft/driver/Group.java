@@ -1,0 +1,64 @@
+package dev.piecewise.examples.microraft.driver;
+
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.drive.Driver;
+import dev.piecewise.checker.drive.Host;
+import dev.piecewise.checker.drive.Linearizable;
+import dev.piecewise.checker.drive.Run;
+import dev.piecewise.examples.microraft.Setup;
+import io.microraft.model.message.RaftMessage;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One run of a Raft group: its disks, and what its clients have been told. */
+public final class Group implements Driver {
+  final Run run;
+  final Setup setup;
+  final Linearizable<Integer, Register.Operation> register;
+
+  /** The term in which each value was offered. No value is written twice. */
+  private final Map<Integer, Integer> termsOfValues = new HashMap<>();
+
+  private final Map<Long, Object> applied = new HashMap<>();
+  private final Map<Integer, Store> stores = new HashMap<>();
+
+  public Group(Run run, Setup setup) {
+    this.run = run;
+    this.setup = setup;
+    register = new Linearizable<>(run, "a register", 0, Register::apply);
+  }
+
+  @Override
+  public Node start(Host host) {
+    ErrorLog.tell(run);
+    return new Member(this, host, stores.computeIfAbsent(host.node(), _ -> new Store()));
+  }
+
+  @Override
+  public String describe(Object message) {
+    return Messages.describe((RaftMessage) message);
+  }
+
+  Register.Write nextWrite(int term) {
+    termsOfValues.put(termsOfValues.size() + 1, term);
+    return new Register.Write(termsOfValues.size());
+  }
+
+  void noteRead(int value, int term) {
+    if (termsOfValues.getOrDefault(value, term) < term) {
+      run.mark("a read sees a write of an earlier leader");
+    }
+  }
+
+  /** Raft's own safety property, which shows a lost write long before a client could. */
+  void noteApplied(long index, Object operation) {
+    Object earlier = applied.putIfAbsent(index, operation);
+    if (earlier != null && !earlier.equals(operation)) {
+      run.fail(
+          Violation.Kind.INVARIANT,
+          "all nodes apply the same entry at each index",
+          "Index %d was applied as \"%s\", and now as \"%s\"."
+              .formatted(index, earlier, operation));
+    }
+  }
+}
