@@ -1,6 +1,7 @@
 package dev.piecewise.checker.drive;
 
 import dev.piecewise.checker.module.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -31,6 +32,15 @@ final class Trimmer {
       }
       leaveOutStretches();
     }
+    // A copy whose original never arrives would suggest that the bug needs a duplicate.
+    for (int at = 0; at < best.steps.size(); at++) {
+      Taken step = best.steps.get(at);
+      if (step.move().kind == Move.Kind.COPY) {
+        var steps = new ArrayList<>(best.steps);
+        steps.set(at, new Taken(step.move().twin, step.choices(), null));
+        attempt(steps, best.steps.size());
+      }
+    }
     return best;
   }
 
@@ -51,6 +61,10 @@ final class Trimmer {
   }
 
   private boolean attempt(List<Taken> steps) {
+    return attempt(steps, best.steps.size() - 1);
+  }
+
+  private boolean attempt(List<Taken> steps, int most) {
     work += steps.size();
     var execution = new Execution(subject, false);
     for (int node = 0; node < subject.library.nodes(); node++) {
@@ -68,8 +82,7 @@ final class Trimmer {
       }
     }
     boolean better =
-        Subject.headlineOf(execution).equals(headline)
-            && execution.steps.size() < best.steps.size();
+        Subject.headlineOf(execution).equals(headline) && execution.steps.size() <= most;
     best = better ? execution : best;
     return better;
   }

@@ -1,41 +1,51 @@
 package dev.piecewise.examples.microraft;
 
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/**
- * A group of nodes, and how it is used.
- *
- * @param snapshots whether one is taken every few entries, and not almost never
- * @param guards the known bugs that the driver keeps from showing, so that others can
- */
-public record Setup(int voters, int learners, boolean snapshots, Set<Guard> guards) {
-  /** What a user could do, outside the library, to avoid one of its bugs. */
+/** A group of nodes, and how it is used. */
+public record Setup(int voters, int learners, Set<Extra> extras, Set<Guard> guards) {
+  /** What only some checks do. */
+  public enum Extra {
+    /** One is taken every few entries. */
+    SNAPSHOTS,
+    /** Learners are promoted, and voters removed. */
+    CHANGES,
+    /** An exception that the library catches and logs is a violation. */
+    STRICT
+  }
+
+  /** What a user could do to avoid a bug that the search has found. It lets other bugs show. */
   public enum Guard {
     /** A node is not asked for a read while it has one to answer. */
     ONE_READ_AT_A_TIME,
     /** The transport drops answers to appends that are from an earlier term than their receiver. */
-    NO_ANSWERS_FROM_OLD_TERMS,
+    DROPPING_OLD_ANSWERS,
     /** A write that is refused after it was logged counts as in doubt. */
-    LATE_REFUSALS_ARE_DOUBTS,
-    /** The transport syncs a node's log before it sends an acknowledgement. */
-    SYNC_BEFORE_ACKNOWLEDGING
+    DOUBTING_LATE_REFUSALS,
+    /** A leader is not asked to remove itself. */
+    KEEPING_THE_LEADER
   }
 
   static Setup of(int voters, int learners) {
-    return new Setup(voters, learners, false, EnumSet.allOf(Guard.class));
+    return new Setup(voters, learners, Set.of(), Set.of(Guard.values()));
   }
 
-  Setup withSnapshots() {
-    return new Setup(voters, learners, true, guards);
+  Setup with(Extra extra) {
+    Set<Extra> more = Stream.concat(extras.stream(), Stream.of(extra)).collect(Collectors.toSet());
+    return new Setup(voters, learners, more, guards);
   }
 
   Setup without(Guard... dropped) {
-    Set<Guard> rest = EnumSet.noneOf(Guard.class);
-    rest.addAll(guards);
-    rest.removeAll(List.of(dropped));
-    return new Setup(voters, learners, snapshots, rest);
+    Set<Guard> rest =
+        guards.stream().filter(it -> !List.of(dropped).contains(it)).collect(Collectors.toSet());
+    return new Setup(voters, learners, extras, rest);
+  }
+
+  public boolean has(Extra extra) {
+    return extras.contains(extra);
   }
 
   public boolean has(Guard guard) {

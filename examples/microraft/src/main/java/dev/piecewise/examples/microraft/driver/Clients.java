@@ -1,20 +1,25 @@
 package dev.piecewise.examples.microraft.driver;
 
+import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
+
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drive.Host;
+import dev.piecewise.examples.microraft.Setup.Extra;
 import dev.piecewise.examples.microraft.Setup.Guard;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftNode;
 import io.microraft.exception.CannotReplicateException;
 import io.microraft.exception.NotLeaderException;
+import io.microraft.report.RaftGroupMembers;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** Reads and writes at one node, whenever that node believes that it leads. */
+/** Makes requests of one node, whenever that node believes that it leads. */
 final class Clients {
   private static final int MOST_AT_ONCE = 2;
 
@@ -43,6 +48,9 @@ final class Clients {
     host.offer("write", () -> leads() && writes < MOST_AT_ONCE, this::write);
     host.offer("read", () -> leads() && reads < mostReads, this::read);
     host.offer("hand its leadership on", () -> leads() && !handingOn, this::handOn);
+    if (group.setup.has(Extra.CHANGES)) {
+      host.offer("change its members", this::leads, this::changeMembers);
+    }
   }
 
   private boolean leads() {
@@ -55,12 +63,33 @@ final class Clients {
     whenDone(node.transferLeadership(heir), (_, _) -> handingOn = false);
   }
 
+  /** A node that was removed never comes back, and at least two voters stay. */
+  private void changeMembers() {
+    RaftGroupMembers now = node.getCommittedMembers();
+    var member = new Endpoint(group.run.choose(group.setup.nodes()));
+    boolean votes = now.getVotingMembers().contains(member);
+    boolean stays =
+        now.getVotingMembers().size() <= 2
+            || (member.equals(node.getLocalEndpoint())
+                && group.setup.has(Guard.KEEPING_THE_LEADER));
+    if (now.getMembers().contains(member) && !(votes && stays)) {
+      var mode = votes ? REMOVE_MEMBER : ADD_OR_PROMOTE_TO_FOLLOWER;
+      whenDone(
+          node.changeMembership(member, mode, now.getLogIndex()),
+          (_, failure) -> {
+            if (failure == null) {
+              group.run.mark("the members change");
+            }
+          });
+    }
+  }
+
   private void write() {
     Register.Write write = group.nextWrite(node.getTerm().getTerm());
     var call = group.register.begin(write);
     writes++;
     CompletableFuture<Ordered<Object>> outcome = node.replicate(write);
-    boolean trusted = outcome.isDone() || !group.setup.has(Guard.LATE_REFUSALS_ARE_DOUBTS);
+    boolean trusted = outcome.isDone() || !group.setup.has(Guard.DOUBTING_LATE_REFUSALS);
     whenDone(
         outcome,
         (answer, failure) -> {
@@ -100,8 +129,7 @@ final class Clients {
   }
 
   /** A future would keep a mistake of the driver's to itself. */
-  private void whenDone(
-      CompletableFuture<Ordered<Object>> future, BiConsumer<Ordered<Object>, Throwable> action) {
+  private <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, Throwable> action) {
     var _ =
         future.whenComplete(
             (answer, failure) -> {

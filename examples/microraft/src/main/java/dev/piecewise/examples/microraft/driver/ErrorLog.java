@@ -1,6 +1,5 @@
 package dev.piecewise.examples.microraft.driver;
 
-import dev.piecewise.checker.drive.Run;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.Marker;
@@ -11,20 +10,20 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** The library catches what its handlers throw, and only logs it. This puts that in the trace. */
+/** The library catches what its handlers throw, and only logs it. This tells the run. */
 public final class ErrorLog extends LegacyAbstractLogger implements SLF4JServiceProvider {
-  private static final ThreadLocal<Run> RUN = new ThreadLocal<>();
+  private static final ThreadLocal<Group> GROUP = new ThreadLocal<>();
 
   /** A thread makes one run at a time. */
-  static void tell(Run run) {
-    RUN.set(run);
+  static void tell(Group group) {
+    GROUP.set(group);
   }
 
   @Override
   protected void handleNormalizedLoggingCall(
       Level level, Marker marker, String text, Object[] arguments, Throwable thrown) {
     if (thrown != null) {
-      RUN.get().note(() -> "the library catches " + thrown.getClass().getSimpleName());
+      GROUP.get().noteCaught(thrown);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.piecewise.examples.microraft.driver;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drive.Driver;
 import dev.piecewise.checker.drive.Host;
@@ -9,6 +11,7 @@ import dev.piecewise.examples.microraft.Setup;
 import io.microraft.model.message.RaftMessage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One run of a Raft group: its disks, and what its clients have been told. */
 public final class Group implements Driver {
@@ -30,7 +33,7 @@ public final class Group implements Driver {
 
   @Override
   public Node start(Host host) {
-    ErrorLog.tell(run);
+    ErrorLog.tell(this);
     return new Member(this, host, stores.computeIfAbsent(host.node(), _ -> new Store()));
   }
 
@@ -47,6 +50,19 @@ public final class Group implements Driver {
   void noteRead(int value, int term) {
     if (termsOfValues.getOrDefault(value, term) < term) {
       run.mark("a read sees a write of an earlier leader");
+    }
+  }
+
+  void noteCaught(Throwable thrown) {
+    String what = "the library catches its own " + thrown.getClass().getSimpleName();
+    run.note(() -> what);
+    if (setup.has(Setup.Extra.STRICT)) {
+      String where =
+          Stream.of(thrown.getStackTrace())
+              .limit(4)
+              .map(frame -> "\n  at " + frame)
+              .collect(joining());
+      run.fail(Violation.Kind.EXCEPTION, what, thrown + where);
     }
   }
 

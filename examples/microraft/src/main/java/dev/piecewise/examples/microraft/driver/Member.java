@@ -61,7 +61,7 @@ final class Member implements Driver.Node, RaftNodeExecutor, Transport {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(2)
-        .setCommitCountToTakeSnapshot(setup.snapshots() ? 4 : 200)
+        .setCommitCountToTakeSnapshot(setup.has(Setup.Extra.SNAPSHOTS) ? 4 : 200)
         .setMaxPendingLogEntryCount(10)
         .setAppendEntriesRequestBatchSize(2)
         .setRaftNodeReportPublishPeriodSecs(3600)
@@ -75,7 +75,7 @@ final class Member implements Driver.Node, RaftNodeExecutor, Transport {
         raft instanceof AppendEntriesSuccessResponse
             || raft instanceof AppendEntriesFailureResponse;
     boolean old = answer && raft.getTerm() < node.getTerm().getTerm();
-    if (!(old && setup.has(Guard.NO_ANSWERS_FROM_OLD_TERMS))) {
+    if (!(old && setup.has(Guard.DROPPING_OLD_ANSWERS))) {
       node.handle(raft);
     }
   }
@@ -87,10 +87,6 @@ final class Member implements Driver.Node, RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (message instanceof AppendEntriesSuccessResponse
-        && setup.has(Guard.SYNC_BEFORE_ACKNOWLEDGING)) {
-      store.flush();
-    }
     host.send(((Endpoint) target).node(), message);
   }
 

@@ -1,5 +1,7 @@
 package dev.piecewise.examples.microraft.driver;
 
+import io.microraft.RaftEndpoint;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -52,7 +54,11 @@ final class Messages {
   }
 
   private static String entry(LogEntry entry) {
-    return place(entry.getIndex(), entry.getTerm()) + " " + entry.getOperation();
+    Object operation =
+        entry.getOperation() instanceof UpdateRaftGroupMembersOp change
+            ? "voters " + change.getVotingMembers().stream().map(RaftEndpoint::getId).toList()
+            : entry.getOperation();
+    return place(entry.getIndex(), entry.getTerm()) + " " + operation;
   }
 
   private static String place(long index, int term) {
