@@ -29,6 +29,13 @@
       <artifactId>microraft</artifactId>
       <version>0.7</version>
       <scope>provided</scope>
+      <!-- Its pom names a build plugin as a dependency. -->
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

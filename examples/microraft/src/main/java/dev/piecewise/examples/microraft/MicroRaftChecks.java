@@ -50,7 +50,7 @@ public final class MicroRaftChecks implements Suite {
             switch (guard) {
               case ONE_READ_AT_A_TIME, DROPPING_OLD_ANSWERS -> THREE;
               case DOUBTING_LATE_REFUSALS -> FIVE;
-              case KEEPING_THE_LEADER -> FIVE.with(Extra.CHANGES);
+              case CAREFUL_REMOVALS -> Setup.of(4, 0).with(Extra.CHANGES);
             };
         checks.add(check(release, name, smallest.without(guard)));
       }

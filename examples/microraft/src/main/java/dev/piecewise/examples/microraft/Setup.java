@@ -25,8 +25,8 @@ public record Setup(int voters, int learners, Set<Extra> extras, Set<Guard> guar
     DROPPING_OLD_ANSWERS,
     /** A write that is refused after it was logged counts as in doubt. */
     DOUBTING_LATE_REFUSALS,
-    /** A leader is not asked to remove itself. */
-    KEEPING_THE_LEADER
+    /** No voter is removed from an even number of them, and no leader removes itself. */
+    CAREFUL_REMOVALS
   }
 
   static Setup of(int voters, int learners) {

@@ -68,10 +68,9 @@ final class Clients {
     RaftGroupMembers now = node.getCommittedMembers();
     var member = new Endpoint(group.run.choose(group.setup.nodes()));
     boolean votes = now.getVotingMembers().contains(member);
-    boolean stays =
-        now.getVotingMembers().size() <= 2
-            || (member.equals(node.getLocalEndpoint())
-                && group.setup.has(Guard.KEEPING_THE_LEADER));
+    int voters = now.getVotingMembers().size();
+    boolean risky = voters % 2 == 0 || member.equals(node.getLocalEndpoint());
+    boolean stays = voters <= 2 || (risky && group.setup.has(Guard.CAREFUL_REMOVALS));
     if (now.getMembers().contains(member) && !(votes && stays)) {
       var mode = votes ? REMOVE_MEMBER : ADD_OR_PROMOTE_TO_FOLLOWER;
       whenDone(

@@ -10,7 +10,9 @@ import dev.piecewise.checker.drive.Run;
 import dev.piecewise.examples.microraft.Setup;
 import io.microraft.model.message.RaftMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** One run of a Raft group: its disks, and what its clients have been told. */
@@ -18,6 +20,9 @@ public final class Group implements Driver {
   final Run run;
   final Setup setup;
   final Linearizable<Integer, Register.Operation> register;
+
+  /** The nodes that learned of their own removal. No operator would start them again. */
+  final Set<Integer> retired = new HashSet<>();
 
   /** The term in which each value was offered. No value is written twice. */
   private final Map<Integer, Integer> termsOfValues = new HashMap<>();
@@ -34,6 +39,9 @@ public final class Group implements Driver {
   @Override
   public Node start(Host host) {
     ErrorLog.tell(this);
+    if (retired.contains(host.node())) {
+      return (_, _) -> {};
+    }
     return new Member(this, host, stores.computeIfAbsent(host.node(), _ -> new Store()));
   }
 

@@ -7,6 +7,7 @@ import dev.piecewise.examples.microraft.Setup.Guard;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -24,12 +25,14 @@ import java.util.concurrent.TimeUnit;
 final class Member implements Driver.Node, RaftNodeExecutor, Transport {
   private static final int SEEDS = 4;
 
+  private final Group group;
   private final Setup setup;
   private final Host host;
   private final Store store;
   private final RaftNode node;
 
   Member(Group group, Host host, Store store) {
+    this.group = group;
     this.host = host;
     this.store = store;
     setup = group.setup;
@@ -83,6 +86,9 @@ final class Member implements Driver.Node, RaftNodeExecutor, Transport {
   @Override
   public void crash() {
     store.crash();
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      group.retired.add(host.node());
+    }
   }
 
   @Override
