@@ -47,6 +47,7 @@ public final class Check implements Cloneable {
   private List<Condition> damageGuards = List.of();
   private List<Long> clockReadings = List.of(0L);
   private OptionalInt patience = OptionalInt.empty();
+  private List<Condition> readiness = List.of();
   private boolean lengthy;
   private Occasion occasion = Occasion.ALWAYS;
   private Onlooker onlooker = Onlooker.NOBODY;
@@ -116,6 +117,19 @@ public final class Check implements Cloneable {
    */
   public Check patience(int steps) {
     return change(check -> check.patience = OptionalInt.of(steps));
+  }
+
+  /**
+   * A {@link #patience} in which no timer fires. Timeouts cure a forgotten message as surely as a
+   * lost one, so only this shows that the work does not wait for them. It is for deep searches
+   * without faults.
+   *
+   * @param ready no model takes a {@code may} step unless this holds, as what is asked of a system
+   *     that is still starting may well have to be asked again
+   */
+  public Check promptly(int steps, Predicate<View> ready) {
+    return patience(steps)
+        .change(check -> check.readiness = List.of(new Condition("it is ready", ready)));
   }
 
   /** A bound of the check's own: no step is taken from a state where this is false. */
@@ -249,6 +263,14 @@ public final class Check implements Cloneable {
     return patience;
   }
 
+  public boolean isPrompt() {
+    return !readiness.isEmpty();
+  }
+
+  public List<Condition> readiness() {
+    return readiness;
+  }
+
   public List<Condition> constraints() {
     return constraints;
   }
@@ -275,6 +297,9 @@ public final class Check implements Cloneable {
     constraints.forEach(each -> text.add("while " + each.name()));
     damageGuards.forEach(each -> text.add("damage only when " + each.name()));
     patience.ifPresent(steps -> text.add("finishing within " + steps + " steps"));
+    if (isPrompt()) {
+      text.add("with no timer's help");
+    }
     if (clockReadings.size() > 1) {
       text.add("clocks read " + clockReadings);
     }

@@ -114,6 +114,16 @@ class ProgressTest {
         .isEqualTo(Verdict.SAMPLED);
   }
 
+  @Test
+  void promptWorkMayNotWaitForATimer() {
+    Search once = Search.deep(Bounds.standard().timers(0), 20, 10);
+    Check resending = asking(true, 3, 1).promptly(100, _ -> true).search(once);
+    assertThat(resending.faults(Faults.reordering()).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.SAMPLED);
+    assertThat(violationOf(resending.faults(Faults.lossy()), OPTIONS).detail())
+        .contains("or a timer");
+  }
+
   /** Is done when its slow timer fires, but its quick one keeps putting that off. */
   static final class Snoozer extends Idle {
     boolean up;

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Input;
@@ -65,6 +66,9 @@ final class CalmWalk {
   private Ready next() {
     world.ready(ready);
     ready.removeIf(each -> each.input.calm() == Input.Calm.NEVER);
+    if (world.wiring().check.isPrompt()) {
+      ready.removeIf(each -> each.input.cost() == Bounds.Limit.TIMERS);
+    }
     int atOnce = 0;
     int timers = 0;
     for (Ready each : ready) {

@@ -68,7 +68,9 @@ final class Progress {
     }
     String detail =
         doings.isEmpty()
-            ? "Deadlock: without another fault, everything comes to a stop."
+            ? "Deadlock: without another fault"
+                + (world.wiring().check.isPrompt() ? " or a timer" : "")
+                + ", everything comes to a stop."
             : String.format(
                 Locale.ROOT,
                 "Without another fault, and with timers that keep time, none of %d runs finished"

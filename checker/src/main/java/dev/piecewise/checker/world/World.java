@@ -1,6 +1,7 @@
 package dev.piecewise.checker.world;
 
 import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.Activation;
 import dev.piecewise.checker.step.Audit;
@@ -225,6 +226,10 @@ public final class World extends StateView {
         ready.add(message);
       }
     }
+    if (wiring.check.isPrompt() && !allHold(wiring.check.readiness())) {
+      ready.removeIf(
+          each -> each.input instanceof Input.Act act && act.urgency() == Input.Urgency.MAY);
+    }
   }
 
   /** Every input that is possible now, faults included. */
@@ -266,8 +271,12 @@ public final class World extends StateView {
 
   /** A guard is an assumption and no mere bound, so shortened and replayed runs keep it too. */
   private boolean mayDamage() {
+    return allHold(wiring.check.damageGuards());
+  }
+
+  private boolean allHold(List<Condition> guards) {
     try {
-      return firstFalse(wiring.check.damageGuards()) == null;
+      return firstFalse(guards) == null;
     } catch (Found _) {
       return false;
     }
