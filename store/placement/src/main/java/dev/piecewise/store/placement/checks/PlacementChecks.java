@@ -21,16 +21,17 @@ import dev.piecewise.store.contracts.placement.model.Placements;
 import dev.piecewise.store.placement.PlacementSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Real directories and hosts, on models of the directory's table and of the shards. */
 public final class PlacementChecks implements Suite {
-  private static final Faults FAULTS =
+  static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
-  private static final Bounds STORM =
+  static final Bounds STORM =
       Bounds.standard().crashes(4).damagedDisks(3).duplicates(40).mishaps(6).inFlight(40);
 
   /** A group of two cannot outlive a member, so repairs need groups of three. */
-  private static final Sites LARGE =
+  static final Sites LARGE =
       Sites.of(5, List.of(0, 1, 2), List.of(List.of(0, 1, 2), List.of(1, 2, 3)));
 
   /** Splits of a parent and its child, a repeat, a move, and some that cannot be done. */
@@ -66,6 +67,10 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
+    return Stream.concat(protocol().stream(), PolicyChecks.all().stream()).toList();
+  }
+
+  private static List<Check> protocol() {
     return List.of(
         resharding(),
         toAndFro(),

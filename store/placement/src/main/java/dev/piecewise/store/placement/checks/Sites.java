@@ -37,8 +37,9 @@ import java.util.stream.IntStream;
  * A small cluster for a check, and the pieces of placement on it.
  *
  * @param founding the cluster as it is founded
+ * @param spares how many more nodes run, with empty disks, and may join
  */
-public record Sites(Chart founding) {
+public record Sites(Chart founding, int spares) {
   /** The checker fires timers at any time, so their lengths mean nothing here. */
   private static final Duration ANY = Duration.ofSeconds(1);
 
@@ -58,7 +59,11 @@ public record Sites(Chart founding) {
         IntStream.range(0, nodes)
             .mapToObj(id -> new Member(id, ShardMap.FOUNDING, addressesOf(id), Member.Role.HOLDER))
             .toList();
-    return new Sites(Chart.founding(members, directory, ShardMap.even(shards)));
+    return new Sites(Chart.founding(members, directory, ShardMap.even(shards)), 0);
+  }
+
+  Sites withSpare() {
+    return new Sites(founding, spares + 1);
   }
 
   public static Member.Addresses addressesOf(int node) {
@@ -66,7 +71,7 @@ public record Sites(Chart founding) {
   }
 
   public List<Integer> nodes() {
-    return founding.members().stream().map(Member::id).toList();
+    return IntStream.range(0, founding.members().size() + spares).boxed().toList();
   }
 
   public int replicas() {
@@ -108,7 +113,10 @@ public record Sites(Chart founding) {
                 Resharding.DIRECTOR,
                 Table.CLIENT);
     for (int node : nodes()) {
-      piece = piece.startOn(Post.HOST.at(node), Host.foundingRows(founding, node));
+      piece =
+          founding.member(node).isPresent()
+              ? piece.startOn(Post.HOST.at(node), Host.foundingRows(founding, node))
+              : piece.start(Post.HOST.at(node));
     }
     return piece;
   }
@@ -131,9 +139,14 @@ public record Sites(Chart founding) {
 
   /** Placement on models of all that it uses, held to its promises, with only its desks showing. */
   Piece onModels(PlacementSettings.Patience patience, int splits) {
+    return onModels(patience, splits, nodes());
+  }
+
+  /** The same, where only these nodes ever lead the directory. */
+  Piece onModels(PlacementSettings.Patience patience, int splits, List<Integer> directory) {
     Piece all =
         placement(patience)
-            .and(Tables.model(Group.nameOf(Group.DIRECTORY), nodes(), Contents.EMPTY))
+            .and(Tables.model(Group.nameOf(Group.DIRECTORY), directory, Contents.EMPTY))
             .and(anyTenant());
     int founders = founding.shards().size();
     ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));
@@ -161,13 +174,19 @@ public record Sites(Chart founding) {
     Chart chart = view.only(TrueCharts.class).latest();
     return view.only(AnyOperator.class).unanswered() == 0
         && chart.tasks() == 0
-        && nodes().stream().allMatch(node -> runsItsReplicas(node, chart, view));
+        && chart.members().stream().allMatch(member -> runsItsReplicas(member.id(), chart, view))
+        && !chart.equals(Chart.NONE);
   }
 
+  /** A node that is not running should have none. */
   private static boolean runsItsReplicas(int node, Chart chart, View view) {
-    Host.Status host = view.at(Post.HOST.at(node), Host.class).status();
     List<Integer> wanted =
         chart.groups().stream().filter(it -> it.members().contains(node)).map(Group::id).toList();
+    Host running = view.at(Post.HOST.at(node), Host.class);
+    if (running == null) {
+      return wanted.isEmpty();
+    }
+    Host.Status host = running.status();
     return host.informed() && host.chart().equals(chart) && host.groups().equals(wanted);
   }
 }

@@ -11,29 +11,30 @@ import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Outcome;
 import dev.piecewise.store.contracts.placement.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Asks for some changes in order, each at any desk and as often as it takes. With a window above 1
- * it does not wait for one to end before it asks for the next.
+ * it does not wait for one to end before it asks for the next. Each change is any of a list.
  */
 public final class AnyOperator implements SharedModel<Placement.Answer> {
   private final List<Integer> nodes;
-  private final List<Change> changes;
+  private final List<List<Change>> menus;
+  private final List<Change> changes = new ArrayList<>();
   private final int window;
   private final TreeMap<Long, Outcome> outcomes = new TreeMap<>();
-  private int asked;
 
   /**
    * The ids whose timers have fired. Asking without a pause would starve everyone else's timers.
    */
   private final TreeSet<Long> overdue = new TreeSet<>();
 
-  public AnyOperator(List<Integer> nodes, List<Change> changes, int window) {
+  public AnyOperator(List<Integer> nodes, List<List<Change>> menus, int window) {
     this.nodes = List.copyOf(nodes);
-    this.changes = List.copyOf(changes);
+    this.menus = menus.stream().map(List::copyOf).toList();
     this.window = window;
   }
 
@@ -42,13 +43,18 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
     return List.copyOf(outcomes.values());
   }
 
+  /** Those that it has asked for. */
+  public List<Change> changes() {
+    return List.copyOf(changes);
+  }
+
   public int unanswered() {
-    return asked - outcomes.size();
+    return changes.size() - outcomes.size();
   }
 
   @Override
   public void receive(Placement.Answer answer, Context context) {
-    Require.ofSender(answer.id() < asked, "only what was asked is answered");
+    Require.ofSender(answer.id() < changes.size(), "only what was asked is answered");
     Outcome before = outcomes.put(answer.id(), answer.outcome());
     Require.ofSender(before == null || before.equals(answer.outcome()), "an id has one outcome");
     context.cancel(answer.id());
@@ -65,10 +71,16 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
 
   @Override
   public void offer(Actions actions) {
-    if (asked < changes.size() && unanswered() < window) {
-      actions.may("ask for the next change", step -> ask(asked++, step));
+    if (changes.size() < menus.size() && unanswered() < window) {
+      actions.may("ask for the next change", this::askForNext);
     }
     overdue.forEach(id -> actions.will("ask again for " + id, step -> ask(id, step)));
+  }
+
+  private void askForNext(ModelContext step) {
+    List<Change> menu = menus.get(changes.size());
+    changes.add(menu.size() == 1 ? menu.getFirst() : step.choose(menu));
+    ask(changes.size() - 1, step);
   }
 
   private void ask(long id, ModelContext step) {

@@ -45,10 +45,16 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
 
   private final Estate estate;
   private final TreeMap<Long, Request> requests = new TreeMap<>();
+  private boolean nodesMaySeemDown = true;
 
   /** Starts from a chart in which no split is under way. Groups have so many replicas. */
   public PlacementModel(Chart chart, int replicas) {
     estate = new Estate(chart, replicas);
+  }
+
+  PlacementModel withoutExcuses() {
+    nodesMaySeemDown = false;
+    return this;
   }
 
   @Override
@@ -103,7 +109,9 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
       return;
     }
     var excuses = new ArrayList<>(List.of(Optional.<Outcome>empty()));
-    excusesFor(request.change).forEach(excuse -> excuses.add(Optional.of(excuse)));
+    if (nodesMaySeemDown) {
+      excusesFor(request.change).forEach(excuse -> excuses.add(Optional.of(excuse)));
+    }
     request.outcome = step.choose(excuses).orElse(null);
     if (request.outcome != null) {
       return;
@@ -139,7 +147,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
     boolean made =
         request.change instanceof Change.Drain(int node)
             ? estate.isDrained(node)
-            : !step.chooseBoolean();
+            : !(nodesMaySeemDown && step.chooseBoolean());
     if (made && request.change instanceof Change.Split split) {
       estate.divide(split.shard(), (Outcome.Split) request.intended);
     }

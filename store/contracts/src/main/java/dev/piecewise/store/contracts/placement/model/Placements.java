@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Placement;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The pieces that checks of placement are put together from. */
 public final class Placements {
@@ -13,15 +14,29 @@ public final class Placements {
 
   /** Stands in for placement, with a desk on each node of the chart. */
   public static Piece model(Chart chart, int replicas) {
+    return atDesks(chart, () -> new PlacementModel(chart, replicas));
+  }
+
+  /** The same where no node is ever taken for down, so that a sound request has no excuse. */
+  public static Piece modelWithoutExcuses(Chart chart, int replicas) {
+    return atDesks(chart, () -> new PlacementModel(chart, replicas).withoutExcuses());
+  }
+
+  private static Piece atDesks(Chart chart, Supplier<PlacementModel> model) {
     List<Ref<Placement.Ask>> desks =
         chart.members().stream().map(member -> Placement.DESK.at(member.id())).toList();
-    return Piece.model("placement model").share(() -> new PlacementModel(chart, replicas), desks);
+    return Piece.model("placement model").share(model, desks);
   }
 
   public static Piece anyOperator(List<Integer> nodes, List<Change> changes, int window) {
+    return choosingOperator(nodes, changes.stream().map(List::of).toList(), window);
+  }
+
+  /** It asks for any one change of each menu, so that each run has a history of its own. */
+  public static Piece choosingOperator(List<Integer> nodes, List<List<Change>> menus, int window) {
     return Piece.model("any operator")
         .share(
-            () -> new AnyOperator(nodes, changes, window),
+            () -> new AnyOperator(nodes, menus, window),
             nodes.stream().map(Placement.CLIENT::at).toList());
   }
 

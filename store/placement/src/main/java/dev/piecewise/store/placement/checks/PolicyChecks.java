@@ -1,0 +1,133 @@
+package dev.piecewise.store.placement.checks;
+
+import static dev.piecewise.store.placement.checks.PlacementChecks.FAULTS;
+import static dev.piecewise.store.placement.checks.PlacementChecks.LARGE;
+import static dev.piecewise.store.placement.checks.PlacementChecks.STORM;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.placement.Directory;
+import dev.piecewise.store.placement.PlacementSettings.Patience;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Placement could keep all its safety promises by refusing everything and moving nothing. These
+ * hold it to what an operator expects as well: sound requests succeed, and the chart ends up right.
+ */
+final class PolicyChecks {
+  /** No run is long enough for it to take a node for down. */
+  private static final Patience TRUSTING = new Patience(1_000_000, 1_000_000, Optional.of(2));
+
+  private static final int FOUNDERS = 4;
+
+  /**
+   * It stays on these nodes. The table's model knows no members, and would let one that has left
+   * lead for ever; a host finds such a leader only by being taken for down.
+   */
+  private static final List<Integer> DIRECTORY = List.of(0, 1);
+
+  private static final Sites UNEVEN =
+      Sites.of(FOUNDERS, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0)))
+          .withSpare();
+
+  /** As many as the shards' models have children for. */
+  private static final int SPLITS = 3;
+
+  private PolicyChecks() {}
+
+  static List<Check> all() {
+    return List.of(
+        anything("in-turn", 1)
+            .finishes("a shard is pinned as it was last told", Layouts::keepsPins)
+            .reachesMark("balancing move begun"),
+        anything("at-once", 3).reachesMark("request held up"),
+        prompt(),
+        repairs(),
+        SplitterCheck.check());
+  }
+
+  private static Check anything(String name, int window) {
+    return Check.named("placement.anything." + name)
+        .of(UNEVEN.onModels(TRUSTING, SPLITS, DIRECTORY))
+        .refines(Placements.modelWithoutExcuses(UNEVEN.founding(), UNEVEN.replicas()))
+        .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), window))
+        .faults(FAULTS)
+        .patience(30_000)
+        .finishes(
+            "every change ends, drained nodes are empty, and the rest are even",
+            view -> UNEVEN.isSettled(view) && Layouts.isTidy(view))
+        .reachesMark("shard split", "shard moved", "drain move begun")
+        .search(Search.deep(STORM.crashes(2), 40, 1_200));
+  }
+
+  /** Hosts' ticks and operators' resends are for faults. */
+  private static Check prompt() {
+    return Check.named("placement.prompt")
+        .of(UNEVEN.onModels(TRUSTING, SPLITS, DIRECTORY))
+        .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), 1))
+        .faults(Faults.reordering())
+        .promptly(5_000, PolicyChecks::isReady)
+        .finishes("every change ends", view -> view.only(AnyOperator.class).unanswered() == 0)
+        .reachesMark("shard split", "shard moved")
+        .search(Search.deep(Bounds.standard().timers(0).mishaps(0), 100, 800));
+  }
+
+  private static boolean isReady(View view) {
+    return view.inFlight() == 0
+        && view.all(Directory.class).stream().anyMatch(Directory::isServing)
+        && UNEVEN.isSettled(view);
+  }
+
+  private static Check repairs() {
+    return Check.named("placement.repairs")
+        .of(LARGE.onModels(Sites.RESTLESS, SPLITS))
+        .within(
+            Placements.choosingOperator(
+                List.of(0),
+                List.of(
+                    List.of(new Change.Split(1, Optional.empty())),
+                    List.of(
+                        new Change.Move(0, List.of(4, 3, 0)),
+                        new Change.Move(Group.DIRECTORY, List.of(4, 3, 0)))),
+                2))
+        .faults(Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(1, 2, 3, 4))
+        .patience(30_000)
+        .finishes("every change ends, and a node that is gone is replaced", LARGE::isSettled)
+        .reaches("a node is gone", view -> view.crashes() == 1)
+        .reachesMark("repair begun")
+        .search(Search.deep(STORM.crashes(1), 40, 500));
+  }
+
+  /** Every kind of change, about every shard and node, and some that do not exist. */
+  private static List<List<Change>> menus() {
+    var splits = new ArrayList<Change>();
+    var moves = new ArrayList<Change>();
+    var roles = new ArrayList<Change>();
+    for (int shard = Group.DIRECTORY; shard <= 3; shard++) {
+      splits.add(new Change.Split(shard, Optional.empty()));
+      splits.add(new Change.Split(shard, Optional.of(4096)));
+      for (int node = 0; shard >= 0 && node <= FOUNDERS; node++) {
+        moves.add(new Change.Move(shard, List.of(node, (node + 3) % FOUNDERS)));
+      }
+      moves.add(new Change.Move(shard, IntStream.rangeClosed(0, shard).boxed().toList()));
+      roles.add(new Change.Unpin(shard));
+    }
+    for (int node = DIRECTORY.size(); node <= FOUNDERS; node++) {
+      roles.add(new Change.Drain(node));
+      roles.add(new Change.Undrain(node));
+      roles.add(new Change.Join(Sites.addressesOf(FOUNDERS), node % 2 == 0));
+    }
+    return List.of(roles, roles, moves, roles, splits, moves, roles, splits, roles, moves, splits);
+  }
+}
