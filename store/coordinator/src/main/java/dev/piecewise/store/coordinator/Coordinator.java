@@ -46,6 +46,11 @@ public final class Coordinator implements Machine<Object> {
     return jobs.size();
   }
 
+  /** Whether it has no work in hand, counts none, and has stopped its timer. */
+  public boolean isAtRest() {
+    return !ticking && jobs.isAtRest();
+  }
+
   @Override
   public void receive(Object message, Context context) {
     switch (message) {

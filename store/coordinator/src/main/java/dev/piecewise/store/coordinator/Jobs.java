@@ -48,6 +48,10 @@ final class Jobs {
     return running.size() + parked.size();
   }
 
+  boolean isAtRest() {
+    return size() == 0 && parkedSeats == 0 && resultBytes == 0;
+  }
+
   void admit(Pass pass, Context context) {
     Errand errand =
         pass.job != null ? pass.job.errand : Errand.of(pass.request.command(), settings);

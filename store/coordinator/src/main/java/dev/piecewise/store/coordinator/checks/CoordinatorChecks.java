@@ -122,6 +122,11 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.sweeps")
             .reachesMark("answered Keys", "answered Size")
             .search(Search.deep(LOOSE, 1000, 300)),
+        Scene.large(Workload.sweeps())
+            .splitting()
+            .refinement("refines.sweeps-in-a-split")
+            .reachesMark("answered Keys", "answered Size", "map is stale")
+            .search(Search.deep(LOOSE, 300, 300)),
         Scene.small(Workload.auditedTransfer())
             .retrying()
             .refinement("refines.doubt")

@@ -49,6 +49,10 @@ public final class Coordinators {
   static final Settings QUEUEING =
       new Settings(TICK, new Settings.Door(1, 1, 0, 1, 1 << 20, 0, 1, 1, 1), 0, 1, 1, 1, 1, 1, 9);
 
+  /** Has room for all that a check asks, and retries every conflict at once. */
+  public static final Settings EAGER =
+      new Settings(TICK, Settings.Door.fixed(64), 1_000, 1, 1, 3, 5, 2, 2);
+
   private Coordinators() {}
 
   public static Piece real(List<Ref<Store.Request>> addresses, ShardMap map, Settings settings) {

@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyClient;
 import dev.piecewise.store.contracts.store.model.BalancedBooks;
 import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +119,10 @@ record Scene(
             view ->
                 view.all(AnyClient.class).stream().allMatch(client -> client.unanswered() == 0)
                     && view.all(ShardModel.class).stream()
-                        .allMatch(shard -> shard.undecided().isEmpty()));
+                        .allMatch(shard -> shard.undecided().isEmpty()))
+        .finishes(
+            "the coordinators come to rest",
+            view -> view.all(Coordinator.class).stream().allMatch(Coordinator::isAtRest));
   }
 
   /** Only coordinators crash: a crash changes nothing in a shard's model. */

@@ -86,6 +86,13 @@ final class Lineage {
     return members.values().stream().filter(member -> member.owns(slot)).findFirst().orElseThrow();
   }
 
+  /** Every span that has been split. */
+  List<Span> bygoneSpans() {
+    return owners().stream()
+        .flatMap(member -> member.spans.stream().limit(member.spans.size() - 1))
+        .toList();
+  }
+
   /** Every span that has ever held the slot. */
   List<Span> spansWith(int slot) {
     return members.values().stream()

@@ -392,7 +392,7 @@ public final class ShardModel implements SharedModel<Object> {
   private void survey(
       Member member, Attempt name, Shard.Request request, int slot, Ref<Shard.Reply> client) {
     if (serves(member, IntStream.of(slot), client)) {
-      queries.add(name, request, client, new Survey(held));
+      queries.add(name, request, client, new Survey(held, lineage.bygoneSpans()));
     }
   }
 

@@ -28,7 +28,11 @@ final class Survey {
   /** The keys that have been both there and absent. Any other is as it has been throughout. */
   private final SortedSet<Bytes> doubtful = new TreeSet<>();
 
-  Survey(SortedMap<PartName, Held> undecided) {
+  /** The spans that had been split before it came. Only a deposed leader still has one. */
+  private final List<Span> bygone;
+
+  Survey(SortedMap<PartName, Held> undecided, List<Span> bygone) {
+    this.bygone = bygone;
     awaited = new TreeMap<>(undecided);
   }
 
@@ -46,7 +50,8 @@ final class Survey {
   }
 
   boolean isReadyFor(Span span) {
-    return awaited.values().stream().noneMatch(vote -> vote.touches(span));
+    return !bygone.contains(span)
+        && awaited.values().stream().noneMatch(vote -> vote.touches(span));
   }
 
   Shard.Counted counted(Attempt attempt, Span span, Contents contents, Context context) {
