@@ -26,7 +26,7 @@ enum Component {
 
   /** Its own checks, and those of the plan that run several real pieces together. */
   List<String> checks() {
-    return List.of(toString(), "store.on-log-models", "store.resharding");
+    return List.of(toString(), "store.on-log-models", "store.prompt", "store.resharding");
   }
 
   @Override

@@ -28,6 +28,16 @@ final class Admission {
     return workspace.loadingTasks() + outbox.heldMessages() < 2 * limits.requests();
   }
 
+  /** Whether every count is back at zero. One that leaked would in time shut the door for good. */
+  boolean isAtRest() {
+    return tickets == 0
+        && ticketBytes == 0
+        && outbox.heldMessages() == 0
+        && outbox.heldBytes() == 0
+        && workspace.loadingTasks() == 0
+        && workspace.heldBytes() == 0;
+  }
+
   void begin(Ticket ticket) {
     tickets++;
     ticketBytes += bytesOf(ticket);

@@ -93,6 +93,16 @@ public final class Participant implements Machine<Object> {
     return reign == null ? new Status(false, 0, 0, 0) : reign.status();
   }
 
+  /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
+  public boolean leads() {
+    return reign != null;
+  }
+
+  /** Whether it has no work in hand, and counts none. */
+  public boolean isAtRest() {
+    return reign == null || reign.isAtRest();
+  }
+
   @Override
   public void receive(Object message, Context context) {
     if (message instanceof Table.Reply reply) {

@@ -74,6 +74,10 @@ final class Reign {
     desk.estate.learn(news);
   }
 
+  boolean isAtRest() {
+    return desk.admission.isAtRest();
+  }
+
   Participant.Status status() {
     return new Participant.Status(
         isServing(), decisions.undecided().size(), decisions.inDoubt(), voting.waiters());

@@ -21,6 +21,7 @@ import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.coordinator.checks.HonestDecisions;
 import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.participant.checks.Participants;
 import dev.piecewise.store.replication.Replica;
@@ -85,7 +86,7 @@ enum Cluster {
   Piece store() {
     Map<Boolean, List<ShardMap.Owner>> watched =
         map().owners().stream().collect(Collectors.partitioningBy(this::isWatched));
-    Piece shards = watched.get(true).stream().map(this::shard).reduce(Piece::and).orElseThrow();
+    Piece shards = shards(Participants.TIGHT);
     if (!watched.get(false).isEmpty()) {
       shards =
           shards.and(
@@ -101,6 +102,15 @@ enum Cluster {
             Resharding.SHARD,
             Handover.PEER,
             Store.MAP_READER);
+  }
+
+  /** Those that requests go to. */
+  Piece shards(Settings settings) {
+    return map().owners().stream()
+        .filter(this::isWatched)
+        .map(it -> shard(it, settings))
+        .reduce(Piece::and)
+        .orElseThrow();
   }
 
   private ShardMap map() {
@@ -131,7 +141,7 @@ enum Cluster {
         .toList();
   }
 
-  private Piece shard(ShardMap.Owner owner) {
+  private Piece shard(ShardMap.Owner owner, Settings settings) {
     Piece log =
         this == ON_LOG_MODELS
             ? Logs.model(owner.name(), owner.nodes())
@@ -144,7 +154,7 @@ enum Cluster {
                 replicas.watchedBy("claims to have saved", SavedClaims::new),
                 this == ON_LOG_MODELS ? log : watched(log, owner)),
             Contents.EMPTY);
-    return Participants.real(map(), owner.shard(), Participants.TIGHT)
+    return Participants.real(map(), owner.shard(), settings)
         .and(table)
         .hide(Table.REPLICA, Table.CLIENT);
   }

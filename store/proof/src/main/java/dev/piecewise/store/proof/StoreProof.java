@@ -50,7 +50,11 @@ public final class StoreProof implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(List.of(Together.onLogModels()), Together.controls(), Resharded.checks())
+    return Stream.of(
+            List.of(Together.onLogModels()),
+            FairWeather.checks(),
+            Together.controls(),
+            Resharded.checks())
         .flatMap(List::stream)
         .toList();
   }

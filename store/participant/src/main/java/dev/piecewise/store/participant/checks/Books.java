@@ -83,6 +83,20 @@ public final class Books {
         && view.all(Participant.class).stream().allMatch(it -> it.status().undecided() == 0);
   }
 
+  static boolean leadersAreAtRest(View view) {
+    List<Participant> all = view.all(Participant.class);
+    return all.stream().allMatch(Participant::isAtRest)
+        && all.stream().filter(it -> it.status().serving()).count()
+            == view.all(TableModel.class).stream().filter(Books::hasSlots).count();
+  }
+
+  static boolean everyIdAndDeletionIsForgotten(View view) {
+    return noKeyIsLocked(view)
+        && rows(view, Stored.Recorded.class).findAny().isEmpty()
+        && rows(view, Stored.Deletion.class).findAny().isEmpty()
+        && cells(view).allMatch(Cell::isPresent);
+  }
+
   static boolean everyVoteIsForgotten(View view) {
     return isQuiet(view) && rows(view, Stored.Cast.class).findAny().isEmpty();
   }

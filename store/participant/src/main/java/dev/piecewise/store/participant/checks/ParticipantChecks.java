@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 public final class ParticipantChecks implements Suite {
   @Override
   public List<Check> checks() {
-    return Stream.of(ExhaustiveChecks.all(), DeepChecks.all(), SplitChecks.all())
+    return Stream.of(
+            ExhaustiveChecks.all(), DeepChecks.all(), SplitChecks.all(), UpkeepChecks.all())
         .flatMap(List::stream)
         .toList();
   }

@@ -38,11 +38,20 @@ public final class Participants {
           Optional.empty());
 
   /** A copy takes several pages, but slots can be given up with any amount of work in hand. */
-  static final Settings ROOMY =
+  public static final Settings ROOMY =
       new Settings(
           PLAIN.limits(),
           TIGHT.patience(),
           new Settings.Copying(3, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
+          ANY,
+          Optional.empty());
+
+  /** A few values use up its memory, and a copy pauses between pages. */
+  static final Settings FRUGAL =
+      new Settings(
+          new Settings.Limits(8, 150, 2, 200, 1, 1, INLINE_BYTES),
+          TIGHT.patience(),
+          new Settings.Copying(2, 200, 400, 1, ANY, ANY),
           ANY,
           Optional.empty());
 
@@ -91,7 +100,7 @@ public final class Participants {
   }
 
   /** A founding shard and its descendants, each on a model of its table. */
-  static Piece lineage(Shards.Recipe recipe, Settings settings) {
+  public static Piece lineage(Shards.Recipe recipe, Settings settings) {
     ShardMap map = recipe.map();
     ShardMap.Range founder = map.rangesOf(recipe.shard()).getFirst();
     var cells = new TreeMap<>(recipe.cells());

@@ -241,6 +241,15 @@ final class Workloads {
               ANYTHING.stream())
           .toList();
 
+  /** Two shards, and no order of these could break a floor. */
+  static final List<Errand> AFFORDABLE =
+      List.of(
+          transfer(0, 0, HERE, THERE, 1),
+          transfer(0, 1, HERE, THERE, 1),
+          transfer(0, 2, THERE, HERE, 1),
+          transfer(1, 3, THERE, ALSO_HERE, 1),
+          transact(1, 4, Part.of(debit(ALSO_HERE, 1), new Op.Add(HERE, 1))));
+
   private Workloads() {}
 
   static List<Errand> repeated(List<Errand> errands) {

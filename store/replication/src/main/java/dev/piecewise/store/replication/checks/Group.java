@@ -58,7 +58,8 @@ record Group(
     return named("progress." + name, crashes)
         .of(replicas().and(clients()))
         .patience(10_000)
-        .finishes("a leader serves, and all have caught up", States::isSettledOrExcused);
+        .finishes("a leader serves, and all have caught up", States::isSettledOrExcused)
+        .finishes("the preferred member leads", States::isLedAsPreferredOrExcused);
   }
 
   private static Check named(String name, Crash... crashes) {

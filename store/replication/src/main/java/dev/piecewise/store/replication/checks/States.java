@@ -47,6 +47,17 @@ final class States {
     return isSettled(view) || lacksQuorum(view) || isLost(view);
   }
 
+  /**
+   * Placement balances leaders only by naming them first. A node that is gone may be that one, or
+   * may keep a change of members from ending, and nothing is handed back during a change.
+   */
+  static boolean isLedAsPreferredOrExcused(View view) {
+    return client(view).gone() > 0
+        || lacksQuorum(view)
+        || (isSettled(view)
+            && any(view, it -> it.leading() && it.members().voters().getFirst() == it.node()));
+  }
+
   /** One leader has served its client, and every running member is trusted and has caught up. */
   static boolean isSettled(View view) {
     AnyLogClient client = client(view);

@@ -72,7 +72,23 @@ public final class AnyDirector implements Machine<Resharding.Report>, Spontaneou
   }
 
   public boolean isAnswered() {
-    return tasks.stream().allMatch(task -> task.report != null || !isDue(task));
+    return tasks.stream().allMatch(task -> task.report != null || !isDue(task) || isMoot(task));
+  }
+
+  /** A shard ignores a move once it has had a later one. */
+  private boolean isMoot(Task task) {
+    return task.change instanceof Move
+        && tasks.stream()
+            .anyMatch(
+                later ->
+                    later.epoch > task.epoch
+                        && later.report instanceof Resharding.Moved
+                        && later.change.shard().equals(task.change.shard()));
+  }
+
+  /** How many changes it has ordered, and not heard the end of. */
+  public long unanswered() {
+    return tasks.stream().filter(task -> task.orders > 0 && task.report == null).count();
   }
 
   public long splitsDone() {
@@ -105,10 +121,14 @@ public final class AnyDirector implements Machine<Resharding.Report>, Spontaneou
           });
     }
     for (Task task : tasks.stream().filter(this::isDue).toList()) {
-      if (habits.persists() && task.report == null) {
-        actions.will("order change " + task.epoch, context -> order(task, context));
-      } else if (task.orders < habits.copies()) {
-        actions.may("order change " + task.epoch, context -> order(task, context));
+      boolean insists = habits.persists() && task.report == null && !isMoot(task);
+      if (insists) {
+        actions.will("order change " + task.epoch, context -> insist(task, context));
+      }
+      if ((!insists || task.calledOff) && task.orders < habits.copies()) {
+        actions.may(
+            (task.calledOff ? "repeat change " : "order change ") + task.epoch,
+            context -> order(task, context));
       }
       if (habits.wavers() && task.orders > 0 && task.change instanceof Split split) {
         offerWavering(actions, task, split);
@@ -122,7 +142,7 @@ public final class AnyDirector implements Machine<Resharding.Report>, Spontaneou
           "call off split " + task.epoch,
           context -> {
             task.calledOff = true;
-            send(split.shard(), new Resharding.CallOff(task.epoch, self(context)), context);
+            insist(task, context);
           });
     }
     if (!task.weighed) {
@@ -134,6 +154,15 @@ public final class AnyDirector implements Machine<Resharding.Report>, Spontaneou
             send(shard, new Resharding.Weigh(self(context)), context);
             send(shard, new Resharding.Chart(map()), context);
           });
+    }
+  }
+
+  /** Like a directory, it stops ordering a split that it has called off. */
+  private void insist(Task task, Context context) {
+    if (task.calledOff) {
+      send(task.change.shard(), new Resharding.CallOff(task.epoch, self(context)), context);
+    } else {
+      order(task, context);
     }
   }
 
