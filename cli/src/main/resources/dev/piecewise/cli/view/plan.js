@@ -25,7 +25,7 @@ function rowOf(check) {
       check.violation != null && html("p", { class: "bad" }, html("b", {}, check.violation), ` (blames ${check.blames})`),
       check.trace != null && html("code", {}, `./piecewise view ${check.trace}`),
       html("p", {}, check.covered, html("span", { class: "faint" }, ` (${check.seconds.toFixed(1)} s)`))),
-    html("td", { class: "faint" }, `${check.faults}; ${check.bounds}`));
+    html("td", { class: "faint" }, html("p", {}, `Faults: ${check.faults}`), html("p", {}, `Bounds: ${check.bounds}`)));
 }
 
 function sectionOf(title, own) {

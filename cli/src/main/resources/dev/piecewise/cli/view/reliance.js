@@ -6,7 +6,12 @@ const pieces = distinct(checks.flatMap((check) => check.real));
 const checksOf = (piece) => checks.filter((check) => check.real[0] === piece);
 const refinersOf = (model) => checks.filter((check) => check.refines.includes(model));
 const modelsOf = (piece) => distinct(checksOf(piece).flatMap((check) => check.refines));
-const standInsOf = (piece) => distinct(checksOf(piece).flatMap((check) => check.reliesOn));
+
+/** What several pieces rely on together says little about one of them. */
+function standInsOf(piece) {
+  const alone = checksOf(piece).filter((check) => check.real.length === 1);
+  return distinct((alone.length > 0 ? alone : checksOf(piece)).flatMap((check) => check.reliesOn));
+}
 
 const passed = (check) => ["exhausted", "sampled", "remembered"].includes(check.result);
 const toneOf = (some) =>
