@@ -135,6 +135,7 @@ public final class BugsCommand implements Callable<Integer> {
         .put("found", isHarmless(bug) ? plan.alarms() : plan.found())
         .put("median_seconds", plan.exactMedian(Trial::seconds))
         .put("median_cpu_seconds", plan.exactMedian(Trial::cpuSeconds))
+        .put("median_cpu_seconds_at_least", plan.median(Trial::cpuSeconds))
         .put("whole_found", controls.stream().map(Score::found).max(Long::compare).orElse(null))
         .put(
             "whole_median_cpu_seconds", whole == null ? null : whole.exactMedian(Trial::cpuSeconds))
