@@ -3,6 +3,7 @@ package dev.piecewise.checker.search;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
 import dev.piecewise.checker.step.Turns;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
 public final class Agenda {
   /** A state costs an exhaustive search less than a step costs a deep one, but tells less. */
   private static final double EXHAUSTIVE_WEIGHT = 0.3;
+
+  private static final double USUAL_STEPS = 400;
+  private static final double HEAVIEST = 3;
 
   /** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;
@@ -69,6 +73,15 @@ public final class Agenda {
     }
   }
 
+  /** With equal shares, a check whose runs are long would make only a handful. */
+  private static double weightOf(Search search) {
+    return switch (search) {
+      case Search.Exhaustive _ -> EXHAUSTIVE_WEIGHT;
+      case Search.Staged staged -> weightOf(staged.then());
+      case Search.Deep deep -> Math.clamp(Math.sqrt(deep.stepsEach() / USUAL_STEPS), 1, HEAVIEST);
+    };
+  }
+
   private Result run(Item item, Consumer<Result> listener) {
     boolean samples = item.check.search().samples();
     Options all = item.options;
@@ -79,7 +92,7 @@ public final class Agenda {
             .time(time.minusNanos(System.nanoTime() - startNanos))
             .memoryBytes(
                 all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
-    Turns.Share share = turns.new Share(samples ? 1 : EXHAUSTIVE_WEIGHT);
+    Turns.Share share = turns.new Share(weightOf(item.check.search()));
     try {
       Result result = new Checker(item.check, own, share, onViolation).run();
       synchronized (this) {

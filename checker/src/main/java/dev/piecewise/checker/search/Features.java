@@ -5,13 +5,39 @@ import dev.piecewise.checker.world.Ready;
 
 /** Sorts steps into kinds, in a way that is the same in every JVM. */
 final class Features {
+  private static final int WORDS_OF_A_GIST = 3;
+
   private Features() {}
 
   static int kindOf(Ready step) {
     if (step.kind == 0) {
-      step.kind = step.input.kind().hashCode();
+      step.kind =
+          step.input instanceof Input.Act act ? gistOf(act.name()) : step.input.kind().hashCode();
     }
     return step.kind;
+  }
+
+  /**
+   * A hash of the plain words with which a name begins. So "node 1 leads" is like "node 2 leads",
+   * and a spell can hold it back without "node 1 writes".
+   */
+  private static int gistOf(String name) {
+    int gist = 1;
+    int word = 0;
+    boolean plain = true;
+    for (int at = 0, words = 0; at <= name.length() && words < WORDS_OF_A_GIST; at++) {
+      char next = at < name.length() ? name.charAt(at) : ' ';
+      if (next == ' ') {
+        gist = plain ? 31 * gist + word : gist;
+        words++;
+        word = 0;
+        plain = true;
+      } else {
+        word = 31 * word + next;
+        plain &= Character.isLowerCase(next) || next == ',';
+      }
+    }
+    return gist;
   }
 
   /** Whether it is a timer or a spontaneous step. Those are ready again and again. */

@@ -65,7 +65,6 @@ final class Weighted implements Scheduler {
     Arrays.setAll(swarm.byUrgency, at -> swarm.byUrgency[at] * swarm.between(0.1, 10));
     swarm.byUrgency[Input.Urgency.TIMER.ordinal()] *= RELUCTANCE;
     swarm.byUrgency[Input.Urgency.SUSPICION.ordinal()] *= RELUCTANCE;
-    swarm.byUrgency[Input.Urgency.MISHAP.ordinal()] *= swarm.between(0.2, 1);
     swarm.tiring = random.nextDouble(0.4, 1);
     swarm.laps = 1 + random.nextInt(3);
     swarm.local = swarm.between(0.5, 200);
