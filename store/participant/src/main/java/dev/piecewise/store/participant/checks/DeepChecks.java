@@ -16,6 +16,7 @@ final class DeepChecks {
   private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Habits PATIENT = new Habits(2, false, false, Integer.MAX_VALUE);
   private static final Habits HASTY = new Habits(2, true, false, 4);
+  private static final Habits IN_TURN = new Habits(2, false, true, 1);
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
 
   /**
@@ -64,6 +65,7 @@ final class DeepChecks {
             .onRequest(),
         agingRefinement().lengthy(),
         anything(),
+        inTurn(),
         anythingIsServed(),
         coordinatorsDie(),
         coordinatorsPersist());
@@ -142,6 +144,20 @@ final class DeepChecks {
         .invariant("bodies match outlines", Books::bodiesMatchOutlines)
         .reachesMark("waited for keys", "wounded a younger holder", "fetched a large value")
         .search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
+  }
+
+  /**
+   * Elsewhere most requests are sent before any is answered, and so may take effect in any order.
+   * Here each must see all that came before it, whichever replica it meets.
+   */
+  private static Check inTurn() {
+    return Cluster.of(Participants.PLAIN, 2)
+        .refinement(
+            "participant.refines-shard.in-turn",
+            Workloads.repeated(Workloads.WRITE_AND_READ),
+            IN_TURN)
+        .reaches("two replicas serve", Books::twoServeOneShard)
+        .search(Search.deep(STORMY.timers(6), 500, 300));
   }
 
   private static Check anythingIsServed() {
