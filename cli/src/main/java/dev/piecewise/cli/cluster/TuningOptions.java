@@ -43,6 +43,13 @@ final class TuningOptions {
   private Integer linkDelayMicros;
 
   @Option(
+      names = "--suspect-after",
+      paramLabel = "MILLIS",
+      description =
+          "How long a ping may go unanswered before its node is taken for dead. Default: 50.")
+  private Integer suspectAfterMillis;
+
+  @Option(
       names = "--repair-after",
       paramLabel = "SECONDS",
       description =
@@ -94,6 +101,7 @@ final class TuningOptions {
         requireNonNullElse(threads, before.threads()),
         requireNonNullElse(syncDelayMicros, before.syncDelayMicros()),
         requireNonNullElse(linkDelayMicros, before.linkDelayMicros()),
+        requireNonNullElse(suspectAfterMillis, before.suspectAfterMillis()),
         requireNonNullElse(repairAfterSeconds, before.repairAfterSeconds()),
         requireNonNullElse(balance, before.balance()),
         requireNonNullElse(balanceAfterSeconds, before.balanceAfterSeconds()),

@@ -158,6 +158,7 @@ public final class StoreNode implements AutoCloseable {
         .local(Set.of(Log.REPLICA, Log.CLIENT, Table.REPLICA, Table.CLIENT, Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
+        .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
         .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param threads each node's event loops; 0 for as many as suit its processors
  * @param syncDelayMicros added to each sync, to measure as if on a slower disk
  * @param linkDelayMicros added to each message between nodes, likewise
+ * @param suspectAfterMillis how long a ping may go unanswered before its node is taken for dead
  * @param repairAfterSeconds how long a node is silent before its replicas are made elsewhere
  * @param balance whether replicas and leaders are spread evenly without being asked
  * @param balanceAfterSeconds how long the balancer keeps still after a move or a split
@@ -26,13 +27,14 @@ public record Tuning(
     Integer threads,
     Integer syncDelayMicros,
     Integer linkDelayMicros,
+    Integer suspectAfterMillis,
     Integer repairAfterSeconds,
     Boolean balance,
     Integer balanceAfterSeconds,
     Long splitAtKeys,
     RecordingPlan recording) {
   public static final Tuning DEFAULT =
-      new Tuning(null, null, null, null, null, null, null, null, null, null, null);
+      new Tuning(null, null, null, null, null, null, null, null, null, null, null, null);
 
   public Tuning {
     allowFlush = Objects.requireNonNullElse(allowFlush, false);
@@ -41,6 +43,7 @@ public record Tuning(
     threads = Objects.requireNonNullElse(threads, 0);
     syncDelayMicros = Objects.requireNonNullElse(syncDelayMicros, 0);
     linkDelayMicros = Objects.requireNonNullElse(linkDelayMicros, 0);
+    suspectAfterMillis = Objects.requireNonNullElse(suspectAfterMillis, 50);
     repairAfterSeconds = Objects.requireNonNullElse(repairAfterSeconds, 30);
     balance = Objects.requireNonNullElse(balance, true);
     balanceAfterSeconds = Objects.requireNonNullElse(balanceAfterSeconds, 30);
@@ -49,6 +52,7 @@ public record Tuning(
     ClusterConfig.require(
         repairAfterSeconds >= 2 && repairAfterSeconds <= 1_000_000_000,
         "the wait before a repair is from 2 to a billion seconds");
+    ClusterConfig.require(suspectAfterMillis > 0, "the wait before a suspicion must be above zero");
     ClusterConfig.require(balanceAfterSeconds >= 0, "the balancer's wait cannot be negative");
     ClusterConfig.require(splitAtKeys >= 0, "the keys to split at cannot be negative");
     ClusterConfig.require(retentionSeconds > 0, "the retention time must be above zero");
