@@ -60,7 +60,7 @@ public final class NodeSettings {
     return this;
   }
 
-  /** How long a ping may go unanswered. It is sent after 50 ms of silence. */
+  /** The least time that a ping may go unanswered. It is sent after 50 ms of silence. */
   public NodeSettings patience(Duration duration) {
     patience = duration;
     return this;

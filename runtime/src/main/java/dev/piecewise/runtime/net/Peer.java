@@ -33,6 +33,7 @@ final class Peer {
   private final Network network;
   private final int node;
   private final int suspicionTicks;
+  private final Patience patience;
   private final AtomicInteger watchers = new AtomicInteger();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final List<ByteBuf> waiting = new ArrayList<>();
@@ -58,6 +59,7 @@ final class Peer {
     this.network = network;
     this.node = node;
     this.suspicionTicks = suspicionTicks;
+    patience = new Patience(suspicionTicks);
   }
 
   int node() {
@@ -155,6 +157,9 @@ final class Peer {
 
   void heardOn(Channel channel) {
     if (channel.equals(current)) {
+      if (unansweredTicks > 0) {
+        patience.answeredWithin(unansweredTicks);
+      }
       quietTicks = 0;
       unansweredTicks = 0;
       sentSinceHeard = false;
@@ -166,13 +171,14 @@ final class Peer {
     boolean wanted = watchers.get() > 0 || sentSinceHeard;
     Channel channel = current != null ? current : dialling;
     quietTicks++;
+    patience.tick();
     if (channel == null) {
       if (wanted) {
         dial();
       }
     } else if (unansweredTicks > 0) {
       unansweredTicks++;
-      suspected |= unansweredTicks > suspicionTicks;
+      suspected |= patience.isExceededBy(unansweredTicks);
       if (unansweredTicks > suspicionTicks + HANG_UP_TICKS) {
         channel.close();
       }
