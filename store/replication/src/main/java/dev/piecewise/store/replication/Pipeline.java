@@ -10,8 +10,11 @@ import java.util.List;
  * match. Nothing is resent on a timer: a lost message shows when the next one is rejected.
  */
 final class Pipeline {
+  private static final int STRIDES_IN_A_BATCH = 16;
+
   private final ReplicationSettings.Batching batching;
   private final StoredLog log;
+  private final Stride stride;
 
   /** The last index of each unacknowledged message, oldest first. */
   private final List<Long> inFlight = new ArrayList<>();
@@ -25,12 +28,16 @@ final class Pipeline {
    */
   private int window;
 
+  /** While it lags, the last index of the present burst. Otherwise 0. */
+  private long burstEnd;
+
   private long next;
   private boolean probing;
 
   Pipeline(ReplicationSettings.Batching batching, StoredLog log) {
     this.batching = batching;
     this.log = log;
+    stride = new Stride(Math.ceilDiv(batching.entries(), STRIDES_IN_A_BATCH));
     window = batching.window();
     next = log.lastIndex() + 1;
   }
@@ -63,15 +70,28 @@ final class Pipeline {
   }
 
   boolean hasBatch() {
-    return !probing && next <= log.lastIndex() && inFlight.size() < window;
+    return !probing
+        && next <= log.lastIndex()
+        && inFlight.size() < window
+        && (!lags() || inFlight.isEmpty() || next <= burstEnd);
+  }
+
+  /** Whether more has been committed without it than an {@link Understudy} misses. */
+  private boolean lags() {
+    return log.commitIndex() - next >= Math.max(1, batching.gathered());
   }
 
   List<Entry> takeBatch(Disk disk) {
     var batch = new ArrayList<Entry>();
     long bytes = 0;
-    while (next <= log.lastIndex()
-        && batch.size() < batching.entries()
-        && bytes < batching.bytes()) {
+    if (!lags()) {
+      stride.reset();
+      burstEnd = 0;
+    } else if (next > burstEnd) {
+      burstEnd = next - 1 + stride.nextBurst(log.commitIndex());
+    }
+    long end = burstEnd == 0 ? log.lastIndex() : Math.min(burstEnd, log.lastIndex());
+    while (next <= end && batch.size() < batching.entries() && bytes < batching.bytes()) {
       batch.add(log.entryAt(next++, disk));
       bytes += batch.getLast().sizeBytes();
     }
@@ -107,6 +127,8 @@ final class Pipeline {
   void startProbing() {
     probing = true;
     inFlight.clear();
+    stride.reset();
+    burstEnd = 0;
     window = 1;
   }
 }

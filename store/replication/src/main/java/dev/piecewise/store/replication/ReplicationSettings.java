@@ -34,6 +34,22 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             Math.min(retention.bytesForSlow(), share)));
   }
 
+  /**
+   * For one of several logs that are led from one node. When it returns, it is given them back one
+   * after another, and not all while its code is still being compiled.
+   */
+  public ReplicationSettings staggered(int turn) {
+    int beats = timing.handBackBeats + Math.floorMod(turn, timing.handBackBeats + 1);
+    return with(
+        new Timing(
+            timing.heartbeat,
+            timing.patience,
+            timing.retry,
+            timing.gathering,
+            timing.silentBeats,
+            beats));
+  }
+
   public ReplicationSettings with(Timing other) {
     return new ReplicationSettings(other, batching, retention);
   }

@@ -7,6 +7,7 @@ import dev.piecewise.runtime.Binding;
 import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
@@ -84,7 +85,7 @@ final class Wiring {
     var participant =
         dev.piecewise.store.participant.Settings.production(config.tuning().retention());
     return List.of(
-        bind(Replication.INTERFACES, _ -> new Replica(log))
+        bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
             .storing(Storage.SHARED_LOG)
             .placedWith("shard"),
         bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
