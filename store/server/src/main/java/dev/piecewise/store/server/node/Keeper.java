@@ -84,13 +84,14 @@ public final class Keeper {
       if (LOOK_EVERY.multipliedBy(looks).equals(LONGEST_PAUSE.multipliedBy(4))) {
         pause = FIRST_PAUSE;
       }
-      discardRemainsIfRepaired();
+      tendFolder();
     }
   }
 
-  private void discardRemainsIfRepaired() {
+  private void tendFolder() {
     var remains = new Remains(folder);
     try {
+      node.noteWork();
       if (!remains.list().isEmpty() && node.hasRecovered()) {
         remains.discard();
       }

@@ -108,6 +108,8 @@ public final class StoreNode implements AutoCloseable {
 
   private void serve() {
     node.start(wiring.machines());
+    // Its replicas catch up meanwhile.
+    Rehearsal.holdIfDue(folder);
     Address address = config.node(node.id()).client();
     admin = new Admin(config, folder, node);
     var settings =
@@ -129,6 +131,10 @@ public final class StoreNode implements AutoCloseable {
   public StoreNode acceptRisk() {
     voucher = Thread.ofVirtual().start(new Voucher(node));
     return this;
+  }
+
+  void noteWork() throws IOException {
+    Rehearsal.noteWork(folder, node.marks().getOrDefault("coordinated", 0L));
   }
 
   /** False too if it cannot say, having failed. */
