@@ -206,6 +206,8 @@ final class Decisions {
   }
 
   private void askFellows(Holder holder, Context context) {
+    // Wounds are common, and a shard's first node nearly always leads. If not, a patrol asks all.
+    boolean leaderOnly = holder.gap == 0 && holder.ticket.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.patrolsLeft = holder.gap;
     if (!desk.admission.hasRoomToResolve()) {
@@ -217,7 +219,7 @@ final class Decisions {
         var resolve =
             new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, context.self(Fellow.SHARD));
         ShardMap.Owner fellow = desk.estate.map().ownerOf(slot);
-        for (int node : fellow.nodes()) {
+        for (int node : leaderOnly ? fellow.nodes().subList(0, 1) : fellow.nodes()) {
           desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);
         }
       }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class Outbox {
   private final long reign;
   private final int batchBytes;
+  private final int writesInFlight;
   private final Deque<Round> sent = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
   private Round open = new Round();
@@ -63,9 +64,10 @@ final class Outbox {
     long confirm;
   }
 
-  Outbox(long reign, int batchBytes) {
+  Outbox(long reign, Settings.Limits limits) {
     this.reign = reign;
-    this.batchBytes = batchBytes;
+    batchBytes = limits.batchBytes();
+    writesInFlight = limits.writesInFlight();
   }
 
   void put(Bytes row, Stored value) {
@@ -162,6 +164,14 @@ final class Outbox {
   /** Whether someone waits for the next round. Changes alone can wait for company. */
   boolean isUrgent() {
     return open.hurried || !open.letters.isEmpty();
+  }
+
+  /**
+   * Whether the next round should go now. A log entry costs far more than a vote in it does, so the
+   * slower the table answers, the more votes share one.
+   */
+  boolean isDue() {
+    return isUrgent() && writesSent - writesDone < writesInFlight;
   }
 
   boolean hasUnsentChanges() {
