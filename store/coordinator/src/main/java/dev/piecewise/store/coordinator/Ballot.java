@@ -69,6 +69,9 @@ final class Ballot implements Round {
 
   @Override
   public Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context) {
+    if (reply instanceof Shard.Forgotten lost && hasVoteOn(lost.slot())) {
+      return Optional.empty();
+    }
     if (!(reply instanceof Shard.Voted(_, int slot, Vote vote))) {
       return Optional.of(reply);
     }
@@ -89,6 +92,11 @@ final class Ballot implements Round {
     announce(votes.stream().allMatch(Vote.Yes.class::isInstance), routes, context);
     return Optional.of(
         new Shard.Voted(attempt, slot, tooLarge ? firstFailure() : split.join(votes)));
+  }
+
+  private boolean hasVoteOn(int slot) {
+    int part = split.slots().indexOf(slot);
+    return part >= 0 && votes.get(part) != null;
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -138,6 +139,11 @@ final class Decisions {
     if (holder != null) {
       desk.telling.disclose(holder.ticket);
     }
+  }
+
+  /** The whole of an abridged vote, if this leader cast it and the attempt is undecided. */
+  Optional<Vote> unabridged(Attempt attempt) {
+    return Optional.ofNullable(holders.get(attempt)).map(holder -> holder.ticket.unabridged);
   }
 
   /** Resolves a holder now, and aborts it if it is still waiting for keys elsewhere. */

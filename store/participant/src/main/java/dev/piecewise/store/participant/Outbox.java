@@ -156,8 +156,9 @@ final class Outbox {
     }
   }
 
-  /** Notes that someone waits for the changes so far. */
-  void hurry() {
+  /** Notes that someone waits for the changes so far, with results of this weight. */
+  void hurry(int resultBytes) {
+    weigh(resultBytes);
     open.hurried = true;
   }
 

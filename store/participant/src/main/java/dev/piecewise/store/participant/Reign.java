@@ -43,7 +43,7 @@ final class Reign {
     int pageRows = settings.limits().pageRows();
     decisions = new Decisions(desk, settings.patience());
     forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
-    voting = new Voting(desk, decisions, forgetting, settings.patience());
+    voting = new Voting(desk, decisions, forgetting, settings);
     surveys = new Surveys(desk, decisions, pageRows);
     splitting = new Splitting(desk, voting, decisions, settings.copying());
     inheriting = new Inheriting(desk);

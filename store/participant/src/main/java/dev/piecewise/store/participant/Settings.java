@@ -33,6 +33,7 @@ public record Settings(
    * @param pageRows the most rows that a scan takes from the table at once
    * @param clientsAdvised how many recent clients are told when the leader changes
    * @param inlineBytes a longer value, unless it is a number, gets a row of its own
+   * @param loggedResultBytes a vote across shards that has read more is logged without its results
    */
   public record Limits(
       int requests,
@@ -42,7 +43,8 @@ public record Settings(
       int writesInFlight,
       int pageRows,
       int clientsAdvised,
-      int inlineBytes) {}
+      int inlineBytes,
+      int loggedResultBytes) {}
 
   /**
    * How long things may stall, counted in patrols.
@@ -83,7 +85,7 @@ public record Settings(
 
   public static Settings production(Duration retention) {
     return new Settings(
-        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 3, 256, 4_096, INLINE_BYTES),
+        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 3, 256, 4_096, INLINE_BYTES, 64 << 10),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(5),

@@ -59,6 +59,12 @@ public sealed interface Stored extends Table.Sized {
     }
   }
 
+  /** In place of a {@link Cast}: a yes whose results only the leader that cast it could tell. */
+  record Abridged() implements Stored {
+    /** As much of the vote as it takes to decide. */
+    public static final Vote VOTE = new Vote.Yes(List.of());
+  }
+
   /**
    * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
    * these.

@@ -38,7 +38,7 @@ final class Telling {
     ticket.told = false;
     ticket.patrols = 0;
     unlogged.add(new Untold(ticket, vote, outbox.nextWrite()));
-    outbox.hurry();
+    outbox.hurry(vote.vote().resultBytes());
   }
 
   void written(long write, Context context) {

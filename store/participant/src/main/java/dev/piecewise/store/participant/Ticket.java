@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,9 @@ final class Ticket implements Task {
 
   /** False only while it holds keys and nobody else can know its vote. See {@link Telling}. */
   boolean told = true;
+
+  /** Null unless this leader has cast a vote whose results it did not log. */
+  Vote unabridged;
 
   private Ticket(
       Attempt attempt, Rank rank, List<Integer> slots, Part part, Ref<Shard.Reply> client) {

@@ -25,13 +25,14 @@ final class Voting {
   private final Forgetting forgetting;
   private final Admission admission;
   private final Bodies bodies;
+  private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
   private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
 
   /** The attempts whose rows are being loaded, and whose answers are still wanted. */
   private final Set<Attempt> expected = new HashSet<>();
 
-  Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings.Patience patience) {
+  Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings settings) {
     workspace = desk.workspace;
     outbox = desk.outbox;
     estate = desk.estate;
@@ -42,7 +43,8 @@ final class Voting {
     bodies = desk.bodies;
     this.decisions = decisions;
     this.forgetting = forgetting;
-    patrolsBeforeRefusing = patience.beforeRefusing();
+    patrolsBeforeRefusing = settings.patience().beforeRefusing();
+    loggedResultBytes = settings.limits().loggedResultBytes();
   }
 
   int waiters() {
@@ -177,7 +179,13 @@ final class Voting {
       answerRead(ticket, vote);
       return;
     }
-    cast(ticket.attempt, vote);
+    if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
+      context.mark("abridged a vote");
+      ticket.unabridged = vote;
+      log(ticket.attempt, new Stored.Abridged());
+    } else {
+      cast(ticket.attempt, vote);
+    }
     if (ticket.spansShards() && !(vote instanceof Vote.No)) {
       telling.add(ticket, voted(ticket, vote));
       decisions.await(ticket);
@@ -215,7 +223,11 @@ final class Voting {
   }
 
   private void cast(Attempt attempt, Vote vote) {
-    workspace.put(RowKeys.vote(attempt), new Stored.Cast(vote));
+    log(attempt, new Stored.Cast(vote));
+  }
+
+  private void log(Attempt attempt, Stored vote) {
+    workspace.put(RowKeys.vote(attempt), vote);
     forgetting.voted(attempt);
   }
 
@@ -245,6 +257,10 @@ final class Voting {
     Ref<Shard.Reply> client = asker.as(Shard.CLIENT);
     if (forgetting.isSealed(attempt)) {
       outbox.sendOnceDurable(client, new Shard.Sealed(forgetting.sealedBelow()));
+    }
+    if (vote.isPresent() && workspace.isAbridged(attempt)) {
+      context.mark("asked about an abridged vote");
+      vote = decisions.unabridged(attempt);
     }
     if (vote.isPresent()) {
       outbox.sendOnceDurable(client, new Shard.Voted(attempt, slot, vote.get()));

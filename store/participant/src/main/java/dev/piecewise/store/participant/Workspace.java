@@ -207,9 +207,15 @@ final class Workspace {
   }
 
   Optional<Vote> vote(Attempt attempt) {
-    return get(RowKeys.vote(attempt)) instanceof Stored.Cast(Vote vote)
-        ? Optional.of(vote)
-        : Optional.empty();
+    return switch (get(RowKeys.vote(attempt))) {
+      case Stored.Cast(Vote vote) -> Optional.of(vote);
+      case Stored.Abridged() -> Optional.of(Stored.Abridged.VOTE);
+      case null, default -> Optional.empty();
+    };
+  }
+
+  boolean isAbridged(Attempt attempt) {
+    return get(RowKeys.vote(attempt)) instanceof Stored.Abridged;
   }
 
   private void change(Bytes key, Stored value, boolean large) {

@@ -81,6 +81,21 @@ class LargeValuesTest {
     assertThat(table.mostBytesInAnswer).isLessThan(9 * MEBIBYTE);
   }
 
+  @Test
+  void aLargeReadAcrossShardsIsAnsweredWholeButNotLogged() {
+    var two = new SimulatedStore(2, Map.of(), Settings.production(Duration.ofHours(1)));
+    List<Bytes> keys = KEYS.subList(0, 8);
+    keys.forEach(key -> two.run(new Op.Set(key, LARGE)));
+    var votes = new ArrayList<Vote>();
+    two.transact(two.cut(Optional.empty(), onEach(keys, Op.Get::new).ops()), votes::addAll);
+    two.simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(votes).hasSize(2);
+    assertThat(votes.stream().mapToInt(Vote::resultBytes).sum()).isEqualTo(8 * LARGE.length());
+    assertThat(two.tables.stream().flatMap(it -> it.rows.values().stream()))
+        .noneMatch(row -> row instanceof Stored.Cast cast && cast.vote().showsValues());
+  }
+
   private static Part onEach(List<Bytes> keys, Function<Bytes, Op> op) {
     return new Part(Optional.empty(), keys.stream().map(op).toList());
   }

@@ -82,7 +82,11 @@ public final class Shard {
   /** The vote on the part that {@code slot} names. */
   public record Voted(Attempt attempt, int slot, Vote vote) implements Reply {}
 
-  /** The attempt is so old that the vote, if there was one, is forgotten. It may have committed. */
+  /**
+   * The vote cannot be repeated, and the attempt may have committed, or may yet. Either it is so
+   * old that the vote, if there was one, is forgotten, or the vote read too much to be logged
+   * whole.
+   */
   public record Forgotten(Attempt attempt, int slot) implements Reply {}
 
   /**

@@ -25,6 +25,13 @@ public sealed interface Vote {
     return bytes;
   }
 
+  /** Whether its results include stored values, which may be far larger than the request. */
+  default boolean showsValues() {
+    return this instanceof Yes(List<Result> results)
+        && results.stream()
+            .anyMatch(it -> it instanceof Result.Value(var value) && value.isPresent());
+  }
+
   /** Every operation holds, with these results, and the id is free. */
   record Yes(List<Result> results) implements Vote {
     public Yes {

@@ -41,7 +41,8 @@ final class DeepChecks {
         longLived(),
         refinement("contention", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 200)
             .reaches("two attempts hold keys", view -> Books.mostUndecided(view) >= 2)
-            .reachesMark("wounded a younger holder", "forgot votes"),
+            .reachesMark(
+                "wounded a younger holder", "forgot votes", "asked about an abridged vote"),
         refinement("bank", Cluster.of(TIGHT, 2, 1, 1), Workloads.BANK, 100)
             .reachesMark("recovered an undecided attempt", "asked about a forgotten attempt"),
         refinement("surveys", Cluster.of(TIGHT, 2, 1), Workloads.SURVEYS, 100)

@@ -76,6 +76,8 @@ final class ShardGuide implements Guide<ShardModel> {
     switch (change) {
       case Disk.Put(Bytes row, Stored.Cast(Vote vote)) when !(vote instanceof Vote.Refused) ->
           voted(shard, RowKeys.attemptIn(row), vote, lineage);
+      case Disk.Put(Bytes row, Stored.Abridged()) ->
+          voted(shard, RowKeys.attemptIn(row), Stored.Abridged.VOTE, lineage);
       case Disk.Put(_, Stored.Generation generation) -> {
         while (lineage.model().isYoungerThan(shard, generation.number())) {
           lineage.take(Move.of("age shard " + shard, shard));
@@ -128,7 +130,10 @@ final class ShardGuide implements Guide<ShardModel> {
           tell(to, new PartName(attempt, slot), stance == Fellow.Stance.NO, null, lineage);
       case Shard.Forgotten(Attempt attempt, int slot) -> {
         var part = new PartName(attempt, slot);
-        lineage.take(Move.of("forget, and tell " + to + " about " + part, attempt));
+        String tell = ", and tell " + to + " about " + part;
+        if (!lineage.tryTo(Move.of("lose the results" + tell, attempt))) {
+          lineage.take(Move.of("forget" + tell, attempt));
+        }
       }
       case Shard.Keys page when !queries.has(page.attempt()) ->
           queries.requireNotGivenUp(page.attempt());

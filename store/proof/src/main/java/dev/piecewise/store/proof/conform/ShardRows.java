@@ -56,6 +56,7 @@ final class ShardRows {
       case Stored.Recorded(var outcome, long generation) when isOwn(row) ->
           contents.put(RowKeys.keyIn(row.key()), new Contents.Dated(outcome, generation));
       case Stored.Cast(Vote vote) -> votes.put(RowKeys.attemptIn(row.key()), vote);
+      case Stored.Abridged() -> throw new Lost("the recording starts with an abridged vote");
       case Stored.Undecided it when it.part().slots().anyMatch(slots::contains) -> {
         if (!it.part().slots().allMatch(slots::contains)) {
           throw new Lost("the recording starts with an attempt in doubt across a split");

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -73,6 +74,16 @@ final class Ballot {
       context.send(
           asker.as(Shard.CLIENT), new Shard.Voted(attempt, slot, busy ? Vote.Refused.BUSY : vote));
     }
+  }
+
+  /** A shard need not log the values that it has read for an attempt across shards. */
+  boolean mayBeAbridged() {
+    return vote != null && vote.showsValues() && prepare != null && prepare.slots().size() > 1;
+  }
+
+  void tellForgotten(Ref<?> asker, Context context) {
+    askers.put(asker, false);
+    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, slot));
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */

@@ -247,6 +247,9 @@ public final class ShardModel implements SharedModel<Object> {
       boolean due = owed && (ballot.challenged || !castable);
       Steps.willIf(due, actions, "refuse " + about, context -> tell(ballot, asker, context));
     }
+    if (asker.face().equals(Shard.CLIENT) && ballot.mayBeAbridged()) {
+      actions.mishap("lose the results, and tell " + about, it -> ballot.tellForgotten(asker, it));
+    }
     if (asker.face().equals(Shard.CLIENT)
         && (held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
         && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
@@ -364,8 +367,7 @@ public final class ShardModel implements SharedModel<Object> {
 
   private void forget(Ballot ballot, Ref<?> asker, Context context) {
     watermarks.seal(lineage.slots, ballot.attempt.stamp() + 1);
-    ballot.askers.put(asker, false);
-    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(ballot.attempt, ballot.slot));
+    ballot.tellForgotten(asker, context);
     hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
   }
 
