@@ -20,7 +20,7 @@ final class Desk {
   Desk(int shard, Optional<Span> foundedWith, ShardMap map, long reign, Settings settings) {
     this.shard = shard;
     this.reign = reign;
-    outbox = new Outbox(reign, settings.limits());
+    outbox = new Outbox(reign, settings.limits().batchBytes());
     estate = new Estate(foundedWith, map, outbox);
     workspace = new Workspace(reign, outbox, settings.limits().inlineBytes());
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());

@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 final class Outbox {
   private final long reign;
   private final int batchBytes;
-  private final int writesInFlight;
   private final Deque<Round> sent = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
   private Round open = new Round();
@@ -64,10 +63,9 @@ final class Outbox {
     long confirm;
   }
 
-  Outbox(long reign, Settings.Limits limits) {
+  Outbox(long reign, int batchBytes) {
     this.reign = reign;
-    batchBytes = limits.batchBytes();
-    writesInFlight = limits.writesInFlight();
+    this.batchBytes = batchBytes;
   }
 
   void put(Bytes row, Stored value) {
@@ -165,14 +163,6 @@ final class Outbox {
   /** Whether someone waits for the next round. Changes alone can wait for company. */
   boolean isUrgent() {
     return open.hurried || !open.letters.isEmpty();
-  }
-
-  /**
-   * Whether the next round should go now. A log entry costs far more than a vote in it does, so the
-   * slower the table answers, the more votes share one.
-   */
-  boolean isDue() {
-    return isUrgent() && writesSent - writesDone < writesInFlight;
   }
 
   boolean hasUnsentChanges() {

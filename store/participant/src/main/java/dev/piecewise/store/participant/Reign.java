@@ -319,7 +319,7 @@ final class Reign {
 
   private void sendBatches(Context context) {
     batchesDue = false;
-    if (desk.outbox.isDue()) {
+    if (desk.outbox.isUrgent()) {
       desk.outbox.flush(context);
     }
     desk.outbox.confirmReads(context);
@@ -357,7 +357,7 @@ final class Reign {
     if (desk.workspace.hasRowsToLoad()) {
       desk.workspace.askTable(context);
     }
-    if (!batchesDue && (desk.outbox.isDue() || desk.outbox.owesConfirm())) {
+    if (!batchesDue && (desk.outbox.isUrgent() || desk.outbox.owesConfirm())) {
       batchesDue = true;
       context.linger(Reminder.SEND_BATCHES);
     }

@@ -29,7 +29,6 @@ public record Settings(
    * @param requestBytes the same for the values in them
    * @param waitersPerKey keeps one contended key from using up the shard's {@code requests}
    * @param batchBytes a write is sent as soon as it is this large
-   * @param writesInFlight a smaller write waits while so many are uncommitted
    * @param pageRows the most rows that a scan takes from the table at once
    * @param clientsAdvised how many recent clients are told when the leader changes
    * @param inlineBytes a longer value, unless it is a number, gets a row of its own
@@ -40,7 +39,6 @@ public record Settings(
       long requestBytes,
       int waitersPerKey,
       int batchBytes,
-      int writesInFlight,
       int pageRows,
       int clientsAdvised,
       int inlineBytes,
@@ -85,7 +83,7 @@ public record Settings(
 
   public static Settings production(Duration retention) {
     return new Settings(
-        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 3, 256, 4_096, INLINE_BYTES, 64 << 10),
+        new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(5),

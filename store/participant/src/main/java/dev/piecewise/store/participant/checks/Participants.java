@@ -31,7 +31,7 @@ public final class Participants {
   /** A handful of requests meets every limit. */
   public static final Settings TIGHT =
       new Settings(
-          new Settings.Limits(8, 1 << 20, 2, 200, 2, 1, 1, INLINE_BYTES, 1),
+          new Settings.Limits(8, 1 << 20, 2, 200, 1, 1, INLINE_BYTES, 1),
           new Settings.Patience(ANY, 2, 2, 6),
           new Settings.Copying(2, 200, 400, 1, Duration.ZERO, ANY),
           ANY,
@@ -60,7 +60,7 @@ public final class Participants {
   /** Plain settings with room for only so many requests. */
   public static Settings plain(int requests) {
     return new Settings(
-        new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 64, 1, 0, INLINE_BYTES, 1 << 20),
+        new Settings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES, 1 << 20),
         new Settings.Patience(ANY, 1, 1, 2),
         new Settings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
         ANY,
