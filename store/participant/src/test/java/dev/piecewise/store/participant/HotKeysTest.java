@@ -21,6 +21,16 @@ class HotKeysTest {
     assertThat(ledger.store.retries).isLessThan(ledger.offered / 100);
   }
 
+  /** When reads drained the adds, this was over six rounds. */
+  @Test
+  void readsOfHotAccountsDoNotMakeSlowRoundsChain() {
+    int roundMillis = 15;
+    var traffic =
+        new Traffic(new Ledger(1, 64, Pace.ofRound(roundMillis, 1_000), Ledger.SKEW, 600));
+    traffic.run(1, it -> it.ledger(40_000, 10_000));
+    assertThat(traffic.waits.get(Traffic.HOTTEST).millis(0.99)).isLessThan(3.5 * roundMillis);
+  }
+
   @Test
   void snapshotsOfHotAccountsStarveNobody() {
     run(2_000);

@@ -15,9 +15,9 @@ record Pace(long linkMicros, long commitMicros, boolean uneven) {
 
   private static final int COMMITS_PER_HICCUP = 2_000;
 
-  /** Links of 1 ms, and commits with which a shard votes in about this time, links included. */
-  static Pace ofRound(int millis) {
-    return new Pace(1_000, 1_000L * millis - 2_500, true);
+  /** Commits with which a shard votes in about this time, links included. */
+  static Pace ofRound(int millis, long linkMicros) {
+    return new Pace(linkMicros, 1_000L * millis - 5 * linkMicros / 2, true);
   }
 
   long link(RandomGenerator random) {

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Prints the tables of journal/held-answers.md, in virtual time. It takes minutes, so the suite
  * leaves it out: {@code mvn -q -pl store/participant -am test -Dtest=TrafficReport}. The properties
- * {@code mix} (a regular expression), {@code rounds} and {@code seeds} choose the rows.
+ * {@code mix} (a regular expression), {@code rounds} and {@code seeds} choose the rows, and {@code
+ * link} is in microseconds.
  */
 class TrafficReport {
   private static final int SHARDS = 256;
@@ -71,7 +72,7 @@ class TrafficReport {
 
   private static String row(Run run) {
     Mix mix = run.mix();
-    Pace pace = Pace.ofRound(run.roundMillis());
+    Pace pace = Pace.ofRound(run.roundMillis(), Long.getLong("link", 1_000));
     var ledger = new Ledger(run.seed(), SHARDS, pace, mix.skew(), mix.agedSeconds());
     var traffic = new Traffic(ledger);
     traffic.run(SECONDS, mix.second());
