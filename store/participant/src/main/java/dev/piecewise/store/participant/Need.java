@@ -66,6 +66,11 @@ record Need(Bytes row, Mode mode, long delta, long least) {
   }
 
   private static Need of(Bytes row, Op op) {
+    if (op instanceof Op.Add(Bytes _, long delta, long floor)
+        && isWithin(delta, LARGEST_DELTA)
+        && floor <= LARGEST_NUMBER) {
+      return new Need(row, Mode.ADD, delta, Math.max(floor, -2 * LARGEST_NUMBER) - delta);
+    }
     return plain(row, Meaning.mayWrite(op) ? Mode.WRITE : Mode.READ);
   }
 
