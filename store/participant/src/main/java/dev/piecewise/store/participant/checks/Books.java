@@ -105,8 +105,7 @@ public final class Books {
 
   /** The table has to agree: a participant also serves while the news is on its way to it. */
   static boolean twoServeOneShard(View view) {
-    return view.all(Participant.class).stream().filter(it -> it.status().serving()).count()
-            > view.all(TableModel.class).size()
+    return serving(view) > view.all(TableModel.class).size()
         && view.all(TableModel.class).stream().anyMatch(table -> table.claimants() > 1);
   }
 
@@ -115,6 +114,16 @@ public final class Books {
     return Stream.of(0, 1)
         .map(node -> view.at(Shard.at(node, 0), Participant.class))
         .allMatch(replica -> replica != null && replica.status().undecided() > 0);
+  }
+
+  static long serving(View view) {
+    return view.all(Participant.class).stream().filter(it -> it.status().serving()).count();
+  }
+
+  /** On the first shard, where both attempts add to the read's key. */
+  static boolean aReadWaitsBehindTwo(View view) {
+    Participant.Status status = view.at(Shard.at(0, 0), Participant.class).status();
+    return status.waiting() == 1 && status.undecided() == 2;
   }
 
   static int mostUndecided(View view) {

@@ -53,6 +53,7 @@ final class DeepChecks {
         largeValuesAreServed(),
         declined(),
         heldVotes(),
+        untoldWhileAging(),
         dean(),
         advised(),
         refinement("contention-at-length", Cluster.of(TIGHT, 2, 1), Workloads.CONTENTION, 1_000)
@@ -185,6 +186,16 @@ final class DeepChecks {
             "participant.refines-shard.held-votes", Workloads.TWO_CREDITS_AND_READ, PATIENT)
         .reachesMark("held a vote back", "recovered an undecided attempt")
         .search(Search.deep(Bounds.standard().timers(2).mishaps(1).duplicates(1), 5_000, 120));
+  }
+
+  private static Check untoldWhileAging() {
+    int timers = 2;
+    return Cluster.of(Participants.PLAIN, 1, 1)
+        .agingUpTo(timers)
+        .refinementBesideReal(
+            "participant.refines-shard.untold-while-aging", Workloads.CREDIT_AND_READS, PATIENT)
+        .reachesMark("waited for keys")
+        .search(Search.deep(Bounds.standard().timers(timers).mishaps(0), 3_000, 80));
   }
 
   /** Real fellows settle far more often than models, which may. */

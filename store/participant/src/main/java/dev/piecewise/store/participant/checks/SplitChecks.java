@@ -24,6 +24,8 @@ final class SplitChecks {
   private static final Habits THOROUGH = new Habits(2, false, true, Integer.MAX_VALUE);
   private static final Habits MEASURED = new Habits(2, false, true, 2);
 
+  private static final Habits RESENDING = new Habits(4, false, false, Integer.MAX_VALUE);
+
   private static final AnyDirector.Habits ORDERS_ONCE = new AnyDirector.Habits(1, false, false);
   private static final AnyDirector.Habits INSISTS = new AnyDirector.Habits(2, true, false);
   private static final AnyDirector.Habits WAVERS = new AnyDirector.Habits(2, true, true);
@@ -42,6 +44,7 @@ final class SplitChecks {
         straddling(),
         lastMoment("write", Workloads.CREATE_AND_READ).reachesMark("turned a request away"),
         lastMoment("survey", Workloads.SCAN_AND_COUNT),
+        heldVote().onRequest(),
         crashing(),
         survivesACrash(),
         bank(),
@@ -75,6 +78,25 @@ final class SplitChecks {
         .refinement("participant.split.last-" + name, errands, ONCE)
         .reachesMark("finished a split")
         .search(Search.exhaustive(CALM.inFlight(2).queued(2)));
+  }
+
+  /** Few random runs keep a read waiting for a whole split, so this one is staged, and slow. */
+  private static Check heldVote() {
+    Search toWaiting = Search.deep(CALM, 100_000, 60);
+    Search toChild =
+        Search.deep(CALM, 100_000, 120)
+            .from("a read waits behind two attempts", Books::aReadWaitsBehindTwo, toWaiting, 8);
+    return Cluster.of(PLAIN, 1, 1)
+        .splitting(ORDERS_ONCE, 1, Workloads.CUT)
+        .refinementBesideReal("participant.split.held-vote", Workloads.HELD_STRADDLER, RESENDING)
+        .reachesMark("finished a split")
+        .search(
+            Search.deep(CALM, 2_000, 80)
+                .from(
+                    "it still waits when the child serves",
+                    view -> Books.aReadWaitsBehindTwo(view) && Books.serving(view) == 3,
+                    toChild,
+                    8));
   }
 
   private static Check crashing() {

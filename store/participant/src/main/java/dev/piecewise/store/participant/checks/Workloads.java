@@ -50,6 +50,10 @@ final class Workloads {
   static final List<Errand> TWO_CREDITS_AND_READ =
       List.of(transfer(0, 0, THERE, HERE, 1), transfer(0, 1, THERE, HERE, 1), readVersion(HERE));
 
+  /** The second read shows whether the first has hidden the credit's version. */
+  static final List<Errand> CREDIT_AND_READS =
+      List.of(transfer(0, 0, THERE, HERE, 1), readVersion(HERE), readVersion(HERE));
+
   /** Three shards: the middle one declines, while a read waits for the attempt on the first. */
   static final List<Errand> DECLINED_AND_READ =
       List.of(
@@ -170,6 +174,13 @@ final class Workloads {
 
   /** Two shards: the first part has a key on either side of the cut. */
   static final List<Errand> ONE_STRADDLER = List.of(split(0, HERE, ALSO_HERE, 2));
+
+  /** A read of the parent's key waits for one credit, and holds back a vote that the child gets. */
+  static final List<Errand> HELD_STRADDLER =
+      List.of(
+          transfer(0, 0, THERE, ALSO_HERE, 1),
+          split(1, HERE, ALSO_HERE, 2),
+          readVersion(ALSO_HERE));
 
   static final List<Errand> CREATE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(UNSET, 1))), readVersion(UNSET));
