@@ -49,7 +49,7 @@ public final class Participants {
   /** A few values use up its memory, and a copy pauses between pages. */
   static final Settings FRUGAL =
       new Settings(
-          new Settings.Limits(8, 150, 2, 200, 1, 1, INLINE_BYTES),
+          new Settings.Limits(8, 150, 2, 200, 1, 1, INLINE_BYTES, 1 << 20),
           TIGHT.patience(),
           new Settings.Copying(2, 200, 400, 1, ANY, ANY),
           ANY,
