@@ -60,18 +60,19 @@ final class RocksOptions implements AutoCloseable {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, 0);
     families =
         IntStream.rangeClosed(FEWEST_RUNS, MOST_RUNS)
-            .mapToObj(runs -> family(runs, settings.memtableBytes() / 8))
+            .mapToObj(runs -> family(runs, settings.memtableBytes() / 4))
             .toList();
     database =
         withFileChecksums()
             .setMaxBgErrorResumeCount(0)
             .setCreateIfMissing(true)
             .setMaxOpenFiles(OPEN_FILES)
-            .setDbWriteBufferSize(4 * settings.memtableBytes())
+            .setDbWriteBufferSize(settings.memtableBytes())
             // One flush and two merges: small runs go on being merged beside a large job.
             .setMaxBackgroundJobs(3)
             // Spinning for another writer takes the core from a machine that could use it.
             .setEnableWriteThreadAdaptiveYield(false)
+            .setAllowConcurrentMemtableWrite(false)
             // Or a read might be the last user of a merged file, and be left to delete it.
             .setAvoidUnnecessaryBlockingIO(true)
             .setRateLimiter(pace)
@@ -98,8 +99,6 @@ final class RocksOptions implements AutoCloseable {
         .setTableFormatConfig(tables)
         .setWriteBufferSize(memtableBytes)
         .setTargetFileSizeBase(FILE_BYTES)
-        .setMemtablePrefixBloomSizeRatio(0.01)
-        .setMemtableWholeKeyFiltering(true)
         .setMaxWriteBufferNumber(MEMTABLES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Levelled compaction would rewrite a whole level for every few small files.

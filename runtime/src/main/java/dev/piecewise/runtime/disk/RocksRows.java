@@ -5,9 +5,12 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -15,98 +18,156 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
-/** One machine's rows in the node's RocksDB. Each write goes straight there, as one batch. */
-final class RocksRows implements PackedChanges.Visitor {
+/**
+ * One machine's rows in the node's RocksDB, behind {@linkplain Pending write-back tables}.
+ *
+ * <p>A table is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
+ * the ones before it. So RocksDB always holds a prefix of the writes.
+ */
+final class RocksRows {
+  private static final int MOST_RANGES = 32;
+
+  /** A scan looks at every row of the open table, so scans that keep coming have it spilled. */
+  private static final int MOST_SCANNED_BYTES = 8 << 20;
+
   private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
 
-  /** What the rows of all the machines share. */
-  record Shared(Families families, Codec codec, Reclaimer reclaimer) {}
+  /** What the rows of all the machines share. {@code share} is the bytes that each may hold. */
+  record Shared(
+      Families families, Codec codec, Spiller spiller, Reclaimer reclaimer, IntSupplier share) {}
 
+  private final String owner;
   private final Shared shared;
-  private final ColumnFamilyHandle family;
-  private final WriteBatch batch = new WriteBatch();
-  private boolean erased;
+  private final Object spilling = new Object();
+
+  /** The newest first. Each leaves only once RocksDB has it. */
+  private final Deque<Pending> sealed = new ConcurrentLinkedDeque<>();
+
+  private Pending open = new Pending(0);
+  private long scannedBytes;
+
+  /** How much of its share the open table may take. Tables that fill alike must not spill alike. */
+  private double fullAt = anyFullness();
 
   RocksRows(String owner, Shared shared) {
+    this.owner = owner;
     this.shared = shared;
-    try {
-      family = shared.families.findOrMake(owner);
-    } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
-    }
   }
 
+  /** Null until a table has been spilled. */
   ColumnFamilyHandle family() {
-    return family;
+    return shared.families.find(owner);
   }
 
-  Object get(Bytes key) {
+  synchronized Object get(Bytes key) {
+    byte[] value = open.find(key);
+    for (var older = sealed.iterator(); value == null && older.hasNext(); ) {
+      value = older.next().find(key);
+    }
     try {
-      byte[] value = shared.families.database.get(family, key.unwrap());
-      return value == null ? null : shared.codec.decode(value);
+      ColumnFamilyHandle family = value == null ? family() : null;
+      if (family != null) {
+        value = shared.families.database.get(family, key.unwrap());
+      }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
+    return value == null || value.length == 0 ? null : shared.codec.decode(value);
   }
 
-  List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
+  synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
     if (from.compareTo(to) >= 0 || limit == 0) {
       return List.of();
     }
+    // Tables first: one that is spilled meanwhile is then seen twice, and not missed.
+    var tables = new ArrayList<>(sealed);
+    tables.addFirst(open);
+    ColumnFamilyHandle family = family();
     var rows = new ArrayList<Disk.Row>();
     try (var bound = new Slice(to.unwrap());
         var options = new ReadOptions();
         RocksIterator stored =
-            shared.families.database.newIterator(family, options.setIterateUpperBound(bound))) {
-      for (stored.seek(from.unwrap()); stored.isValid() && rows.size() < limit; stored.next()) {
-        rows.add(new Disk.Row(Bytes.wrap(stored.key()), shared.codec.decode(stored.value())));
+            family == null
+                ? null
+                : shared.families.database.newIterator(
+                    family, options.setIterateUpperBound(bound))) {
+      for (var scan = new RocksScan(tables, stored, from, to);
+          rows.size() < limit && scan.next(); ) {
+        rows.add(new Disk.Row(scan.key(), shared.codec.decode(scan.value())));
       }
-      // Damage ends an iteration just as the last row does.
-      stored.status();
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
+    }
+    scannedBytes += open.bytes();
+    if (scannedBytes >= MOST_SCANNED_BYTES) {
+      seal();
     }
     return Collections.unmodifiableList(rows);
   }
 
   /** All of them together are one write. */
   synchronized void write(PackedChanges... parts) {
-    batch.clear();
-    erased = false;
     for (PackedChanges part : parts) {
-      part.visit(this);
+      part.visit(open);
     }
-    try {
-      shared.families.database.write(shared.families.options.writing, batch);
-    } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
-    }
-    if (erased) {
-      shared.reclaimer.erased(family);
+    if (open.bytes() >= fullAt * shared.share.getAsInt() || open.ranges().size() >= MOST_RANGES) {
+      seal();
     }
   }
 
-  @Override
-  public void row(byte[] bytes, int keyAt, int keyLength, int valueLength) {
-    int valueAt = keyAt + keyLength;
-    byte[] key = Arrays.copyOfRange(bytes, keyAt, valueAt);
-    try {
-      if (valueLength == 0) {
-        batch.delete(family, key);
-      } else {
-        batch.put(family, key, Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength));
+  /** Whatever the spiller is asked to do after this finds all the writes so far in RocksDB. */
+  synchronized void seal() {
+    if (open.isEmpty()) {
+      return;
+    }
+    Pending full = open;
+    sealed.addFirst(full);
+    open = new Pending(full.keys());
+    scannedBytes = 0;
+    fullAt = anyFullness();
+    shared.spiller.add(full.bytes(), this::spill);
+    if (shared.spiller.isFull()) {
+      spill();
+    }
+  }
+
+  private static double anyFullness() {
+    return ThreadLocalRandom.current().nextDouble(0.75, 1.5);
+  }
+
+  private void spill() {
+    synchronized (spilling) {
+      for (Pending oldest; (oldest = sealed.peekLast()) != null; sealed.removeLast()) {
+        spill(oldest);
+      }
+    }
+  }
+
+  /** The ranges go first: any survivor within them was written after them. */
+  private void spill(Pending pending) {
+    try (var batch = new WriteBatch(pending.bytes())) {
+      ColumnFamilyHandle family = shared.families.findOrMake(owner);
+      boolean erased = false;
+      for (Pending.Range range : pending.ranges()) {
+        erased |= range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0;
+        batch.deleteRange(family, range.from().unwrap(), range.to().unwrap());
+      }
+      pending.forEachSurvivor((key, value) -> add(batch, family, key, value));
+      shared.families.database.write(shared.families.options.writing, batch);
+      if (erased) {
+        shared.reclaimer.erased(family);
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
   }
 
-  @Override
-  public void deleteRange(Bytes from, Bytes to) {
+  private static void add(WriteBatch batch, ColumnFamilyHandle family, byte[] key, byte[] value) {
     try {
-      if (from.compareTo(to) < 0) {
-        erased |= from.length() == 0 && to.compareTo(LAST_LETTER) > 0;
-        batch.deleteRange(family, from.unwrap(), to.unwrap());
+      if (value.length == 0) {
+        batch.delete(family, key);
+      } else {
+        batch.put(family, key, value);
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);

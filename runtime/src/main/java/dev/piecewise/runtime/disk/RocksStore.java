@@ -35,7 +35,7 @@ import org.rocksdb.util.Environment;
 public final class RocksStore implements DiskStore {
   /**
    * @param cacheBytes for data, indexes and filters together
-   * @param memtableBytes for all the machines
+   * @param memtableBytes for all the machines; their write-back tables take twice that of heap
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    */
   public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
@@ -45,10 +45,16 @@ public final class RocksStore implements DiskStore {
 
   private static final int LONGEST_PAUSES = 6;
 
+  /** The bounds on one machine's write-back table. A new leader scans it, on an event loop. */
+  private static final int LEAST_SHARE_BYTES = 32 << 10;
+
+  private static final int MOST_SHARE_BYTES = 6 << 20;
+
   /** Waits for a flush of these machines' rows. */
   private record Waiter(Collection<RocksRows> rows, Runnable done) {}
 
   private final Path folder;
+  private final long memtableBytes;
   private final Families families;
   private final RocksRows.Shared shared;
   private final ThreadLocal<Encoder> encoders;
@@ -57,6 +63,7 @@ public final class RocksStore implements DiskStore {
   private final Map<String, RocksRows> owners = new ConcurrentHashMap<>();
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
+  private final Spiller spiller;
   private final Reclaimer reclaimer;
   private final Worker flushing;
 
@@ -67,6 +74,7 @@ public final class RocksStore implements DiskStore {
    */
   public RocksStore(Path folder, Settings settings, Codec codec, Consumer<Throwable> onFailure)
       throws IOException {
+    memtableBytes = settings.memtableBytes();
     encoders = ThreadLocal.withInitial(codec::newEncoder);
     Folders.create(folder);
     this.folder = folder;
@@ -80,8 +88,9 @@ public final class RocksStore implements DiskStore {
       throw failure(e);
     }
     database = families.database;
+    spiller = new Spiller(memtableBytes, onFailure);
     reclaimer = new Reclaimer(database, onFailure);
-    shared = new RocksRows.Shared(families, codec, reclaimer);
+    shared = new RocksRows.Shared(families, codec, spiller, reclaimer, this::share);
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 
@@ -120,12 +129,17 @@ public final class RocksStore implements DiskStore {
   }
 
   private void flush(Collection<RocksRows> rows, Runnable done) {
-    waiters.add(new Waiter(rows, done));
+    rows.forEach(RocksRows::seal);
+    spiller.add(0, () -> waiters.add(new Waiter(rows, done)));
+  }
+
+  private int share() {
+    return Math.clamp(2 * memtableBytes / owners.size(), LEAST_SHARE_BYTES, MOST_SHARE_BYTES);
   }
 
   @Override
   public boolean isCongested() {
-    return false;
+    return spiller.isCongested();
   }
 
   @Override
@@ -172,13 +186,15 @@ public final class RocksStore implements DiskStore {
   /** Flushes too, so that the next start has less to replay. */
   @Override
   public void close() {
+    owners.values().forEach(RocksRows::seal);
+    boolean spilled = spiller.finish();
     closing.countDown();
     waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
     reclaimer.close();
     try (options;
         families) {
-      if (!flushing.hasFailed()) {
+      if (spilled && !flushing.hasFailed()) {
         families.flush(families.all());
       }
     } catch (RocksDBException e) {
