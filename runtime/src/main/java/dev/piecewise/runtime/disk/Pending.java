@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -29,7 +30,7 @@ final class Pending implements PackedChanges.Visitor {
     }
   }
 
-  private final RowArena rows = new RowArena();
+  private final RowArena rows;
   private final List<Range> ranges = new ArrayList<>();
 
   /** Open addressing: a key's hash above one more than the place of its row, or 0. */
@@ -40,9 +41,23 @@ final class Pending implements PackedChanges.Visitor {
   /** A row before this place may lie under a range, so it is replaced and not overwritten. */
   private int overwritableFrom;
 
-  /** Growing the index holds up the caller, so it starts with room for so many keys. */
-  Pending(int expectedKeys) {
-    slots = new long[Math.max(LEAST_SLOTS, Integer.highestOneBit(expectedKeys * 3))];
+  /**
+   * Growing the index holds up the caller, so it starts with room for so many keys.
+   *
+   * @param spareIndex from {@link #release}, or null; it is used if it is of about the right size
+   */
+  Pending(int expectedKeys, long[] spareIndex, Pages pages) {
+    rows = new RowArena(pages);
+    int size = Math.max(LEAST_SLOTS, Integer.highestOneBit(expectedKeys * 3));
+    boolean fits = spareIndex != null && spareIndex.length >= size && spareIndex.length <= 4 * size;
+    slots = fits ? spareIndex : new long[size];
+  }
+
+  /** Ends its life, once nobody reads it, and returns its index for another table to use. */
+  long[] release() {
+    rows.release();
+    Arrays.fill(slots, 0);
+    return slots;
   }
 
   int bytes() {

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
@@ -34,7 +35,12 @@ final class RocksRows {
 
   /** What the rows of all the machines share. {@code share} is the bytes that each may hold. */
   record Shared(
-      Families families, Codec codec, Spiller spiller, Reclaimer reclaimer, IntSupplier share) {}
+      Families families,
+      Codec codec,
+      Spiller spiller,
+      Reclaimer reclaimer,
+      Pages pages,
+      IntSupplier share) {}
 
   private final String owner;
   private final Shared shared;
@@ -43,7 +49,9 @@ final class RocksRows {
   /** The newest first. Each leaves only once RocksDB has it. */
   private final Deque<Pending> sealed = new ConcurrentLinkedDeque<>();
 
-  private Pending open = new Pending(0);
+  private final AtomicReference<long[]> spareIndex = new AtomicReference<>();
+
+  private Pending open;
   private long scannedBytes;
 
   /** How much of its share the open table may take. Tables that fill alike must not spill alike. */
@@ -52,6 +60,7 @@ final class RocksRows {
   RocksRows(String owner, Shared shared) {
     this.owner = owner;
     this.shared = shared;
+    open = new Pending(0, null, shared.pages);
   }
 
   /** Null until a table has been spilled. */
@@ -122,7 +131,7 @@ final class RocksRows {
     }
     Pending full = open;
     sealed.addFirst(full);
-    open = new Pending(full.keys());
+    open = new Pending(full.keys(), spareIndex.getAndSet(null), shared.pages);
     scannedBytes = 0;
     fullAt = anyFullness();
     shared.spiller.add(full.bytes(), this::spill);
@@ -136,12 +145,19 @@ final class RocksRows {
   }
 
   private void spill() {
+    var spilled = new ArrayList<Pending>();
     synchronized (spilling) {
-      for (Pending oldest; (oldest = sealed.peekLast()) != null; sealed.removeLast()) {
-        spill(oldest);
+      while (!sealed.isEmpty()) {
+        spill(sealed.getLast());
+        spilled.add(sealed.removeLast());
       }
     }
+    awaitReaders();
+    spilled.forEach(table -> spareIndex.set(table.release()));
   }
+
+  /** A read that began while a table was still among the sealed may be looking at it. */
+  private synchronized void awaitReaders() {}
 
   /** The ranges go first: any survivor within them was written after them. */
   private void spill(Pending pending) {

@@ -90,7 +90,9 @@ public final class RocksStore implements DiskStore {
     database = families.database;
     spiller = new Spiller(memtableBytes, onFailure);
     reclaimer = new Reclaimer(database, onFailure);
-    shared = new RocksRows.Shared(families, codec, spiller, reclaimer, this::share);
+    shared =
+        new RocksRows.Shared(
+            families, codec, spiller, reclaimer, new Pages(memtableBytes), this::share);
     flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 

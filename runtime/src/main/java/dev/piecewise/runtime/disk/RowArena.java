@@ -24,10 +24,9 @@ final class RowArena {
   private static final int DISCARDED = -1;
 
   /** A place is an array's number above an offset. A longer row has an array to itself. */
-  private static final int OFFSET_BITS = 15;
+  private static final int OFFSET_BITS = Pages.BITS;
 
-  private static final int PAGE_BYTES = 1 << OFFSET_BITS;
-
+  private final Pages supply;
   private byte[][] pages = {new byte[0]};
 
   /** How much of each page holds rows. */
@@ -36,6 +35,18 @@ final class RowArena {
   private int last;
   private int bytes;
 
+  RowArena(Pages supply) {
+    this.supply = supply;
+  }
+
+  /** Nobody may use it afterwards. */
+  void release() {
+    for (int number = 0; number <= last; number++) {
+      supply.giveBack(pages[number]);
+    }
+    pages = null;
+  }
+
   /** The memory that it takes. */
   int bytes() {
     return bytes;
@@ -43,7 +54,7 @@ final class RowArena {
 
   /** Above the place of every row so far, and of no later one. */
   int end() {
-    return (last << OFFSET_BITS) + Math.min(filled[last], PAGE_BYTES);
+    return (last << OFFSET_BITS) + Math.min(filled[last], Pages.BYTES);
   }
 
   /** The value follows the key. Returns the row's place. */
@@ -51,7 +62,7 @@ final class RowArena {
     // Whole words, which also leaves a number some room to grow.
     int size = (HEADER_BYTES + keyLength + valueLength + 3) & ~3;
     if (size > pages[last].length - filled[last]) {
-      addPage(Math.max(size, Math.clamp(bytes, 1 << 10, PAGE_BYTES)));
+      addPage(Math.max(size, Math.clamp(bytes, 1 << 10, Pages.BYTES)));
     }
     byte[] page = pages[last];
     int at = filled[last];
@@ -127,7 +138,7 @@ final class RowArena {
       pages = Arrays.copyOf(pages, 2 * last);
       filled = Arrays.copyOf(filled, 2 * last);
     }
-    pages[last] = new byte[size];
+    pages[last] = supply.take(size);
     bytes = Math.addExact(bytes, size);
   }
 
@@ -136,7 +147,7 @@ final class RowArena {
   }
 
   private static int offsetOf(int row) {
-    return row & (PAGE_BYTES - 1);
+    return row & (Pages.BYTES - 1);
   }
 
   private static int keyEnd(byte[] page, int at) {
