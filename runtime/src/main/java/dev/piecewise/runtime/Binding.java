@@ -17,30 +17,25 @@ import java.util.stream.Stream;
 public record Binding(
     Function<Ref<?>, ? extends Machine<?>> factory,
     List<Interface<?>> faces,
-    Pool pool,
     Storage storage,
     String family) {
-  /** On the event loops, with no disk, in a family of its own. */
+  /** With no disk, in a family of its own. */
   public static Binding of(
       Function<Ref<?>, ? extends Machine<?>> factory, Interface<?> main, Interface<?>... others) {
     List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
-    return new Binding(factory, faces, Pool.EVENT_LOOPS, Storage.NONE, main.name());
-  }
-
-  public Binding on(Pool otherPool) {
-    return new Binding(factory, faces, otherPool, storage, family);
+    return new Binding(factory, faces, Storage.NONE, main.name());
   }
 
   public Binding storing(Storage otherStorage) {
-    return new Binding(factory, faces, pool, otherStorage, family);
+    return new Binding(factory, faces, otherStorage, family);
   }
 
   /**
-   * Joins a family. Its names are dealt to the pool's threads in turn. A machine with a generated
-   * name stays on its creator's thread instead, if that is in its pool.
+   * Joins a family. Its names are dealt to the threads in turn. A machine with a generated name
+   * stays on its creator's thread instead.
    */
   public Binding placedWith(String otherFamily) {
-    return new Binding(factory, faces, pool, storage, otherFamily);
+    return new Binding(factory, faces, storage, otherFamily);
   }
 
   Interface<?> main() {

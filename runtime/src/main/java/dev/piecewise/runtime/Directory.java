@@ -13,11 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Directory {
   static final String UNDELIVERABLE = "runtime: messages to nobody";
 
-  private record Family(Pool pool, String name) {}
-
   private final Map<Interface<?>, Binding> bindings = new HashMap<>();
   private final Map<Ref<?>, Cell> cells = new ConcurrentHashMap<>();
-  private final Map<Family, Map<String, Lane>> placements = new HashMap<>();
+  private final Map<String, Map<String, Lane>> placements = new HashMap<>();
 
   /** Random, so that no name is used again after a restart, even on an old or empty disk. */
   private final String generatedPrefix =
@@ -71,11 +69,10 @@ final class Directory {
     return created;
   }
 
-  /** Adds a machine with a generated name, on a neighbour's lane if that is in its pool. */
+  /** Adds a machine with a generated name, on a neighbour's lane. */
   synchronized Cell createFresh(Binding binding, Lane neighbour) {
-    long number = generated++;
-    Lane lane = neighbour.pool == binding.pool() ? neighbour : lanes.inTurn(binding.pool(), number);
-    return add(binding, generatedPrefix + Long.toString(number, Character.MAX_RADIX), lane);
+    return add(
+        binding, generatedPrefix + Long.toString(generated++, Character.MAX_RADIX), neighbour);
   }
 
   synchronized void remove(Cell cell) {
@@ -94,10 +91,8 @@ final class Directory {
 
   /** A name keeps its lane for good, so a disk never has two threads. */
   private Lane place(Binding binding, String name) {
-    Map<String, Lane> placed =
-        placements.computeIfAbsent(
-            new Family(binding.pool(), binding.family()), _ -> new HashMap<>());
-    Lane next = lanes.inTurn(binding.pool(), placed.size());
+    Map<String, Lane> placed = placements.computeIfAbsent(binding.family(), _ -> new HashMap<>());
+    Lane next = lanes.inTurn(placed.size());
     return placed.computeIfAbsent(name, _ -> next);
   }
 }

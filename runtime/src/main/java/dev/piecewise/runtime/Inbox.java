@@ -3,13 +3,12 @@ package dev.piecewise.runtime;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What other threads have posted to a lane. Local links may neither drop nor block, so it is
- * bounded from outside. While a storage thread lags, the event loops that feed it wait; and while
- * any inbox is congested, the node takes nothing more from peers or clients.
+ * bounded from outside. While any inbox is congested, the node takes nothing more from peers or
+ * clients.
  */
 final class Inbox {
   /** What an input is assumed to hold, on top of any known size. */
@@ -20,18 +19,14 @@ final class Inbox {
   /** Only machines that feed each other without limit can get this far. */
   static final int MAX_INPUTS = 1 << 22;
 
-  /** Nobody knows how large a local message is, so time stands in for size. */
-  private static final long LAGGING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private record Bundle(List<Input> inputs, long bytes, long postedNanos) {}
+  private record Bundle(List<Input> inputs, long bytes) {}
 
   private final Queue<Bundle> bundles = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   /** Returns false if the inbox has overflowed. */
   boolean add(List<Input> inputs, long knownBytes) {
-    var bundle =
-        new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size(), System.nanoTime());
+    var bundle = new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size());
     long total = bytes.addAndGet(bundle.bytes());
     bundles.add(bundle);
     return total <= (long) MAX_INPUTS * INPUT_BYTES;
@@ -53,12 +48,6 @@ final class Inbox {
 
   boolean isEmpty() {
     return bundles.isEmpty();
-  }
-
-  boolean isLagging() {
-    Bundle oldest = bundles.peek();
-    return oldest != null
-        && (isCongested() || System.nanoTime() - oldest.postedNanos() > LAGGING_NANOS);
   }
 
   boolean isCongested() {

@@ -4,7 +4,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Outbox;
 import dev.piecewise.runtime.net.Pace;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,10 +36,8 @@ final class Lane {
   private static final long BUSY_NANOS = 600_000_000;
   private static final Duration LONGEST_LINGER = Duration.ofMillis(4);
 
-  final EventExecutor executor;
-  final Pool pool;
+  final EventLoop executor;
 
-  private final List<Lane> slower;
   private final Services services;
   private final Inbox inbox = new Inbox();
   private final Queue<Input> ready = new ArrayDeque<>();
@@ -57,11 +55,8 @@ final class Lane {
   private Future<?> alarm;
   private long alarmNanos;
 
-  /** It takes no turn while one of the {@code slower} lanes lags. They must not wait for it. */
-  Lane(EventExecutor executor, Pool pool, List<Lane> slower, Services services) {
-    this.slower = slower;
+  Lane(EventLoop executor, Services services) {
     this.executor = executor;
-    this.pool = pool;
     this.services = services;
     suspicions = new Suspicions(services.node(), services.network());
     outbox = services.network().newOutbox();
@@ -150,11 +145,6 @@ final class Lane {
 
   private void turn() {
     try {
-      if (mustWait()) {
-        services.health().mark("runtime: waits for a storage thread");
-        var _ = executor.schedule(turn, 1, TimeUnit.MILLISECONDS);
-        return;
-      }
       // Taking no more than a turn can handle leaves any backlog where it is measured.
       long startNanos = System.nanoTime();
       // Arrivals get some of every turn, even if machines here keep each other busy.
@@ -208,15 +198,6 @@ final class Lane {
     if (System.nanoTime() - startNanos >= SLOW_NANOS) {
       services.health().mark(mark);
     }
-  }
-
-  private boolean mustWait() {
-    for (Lane lane : slower) {
-      if (lane.inbox.isLagging()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns false if the node has ended. */

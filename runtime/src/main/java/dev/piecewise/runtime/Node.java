@@ -139,7 +139,7 @@ public final class Node implements AutoCloseable {
       Interface<M> face,
       Interface<?>... others) {
     Lane lane = running(beside).lane;
-    Binding binding = Binding.of(self -> factory.apply(self.as(face)), face, others).on(lane.pool);
+    Binding binding = Binding.of(self -> factory.apply(self.as(face)), face, others);
     Cell cell = directory.createFresh(binding, lane);
     launch(cell);
     return cell.address.as(face);
@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
   /** Sends from outside. What one thread sends to one local machine arrives in order. */
   public <M> void send(Ref<M> to, M message) {
     if (to.node() != id) {
-      Lane lane = lanes.inTurn(Pool.EVENT_LOOPS, 0);
+      Lane lane = lanes.inTurn(0);
       lane.post(new Input.Chore(() -> lane.send(to, message)));
       return;
     }
@@ -201,10 +201,7 @@ public final class Node implements AutoCloseable {
   }
 
   public EventLoop eventLoopOf(Ref<?> machine) {
-    if (running(machine).lane.executor instanceof EventLoop loop) {
-      return loop;
-    }
-    throw new IllegalArgumentException(machine + " runs on a storage thread");
+    return running(machine).lane.executor;
   }
 
   /**

@@ -25,7 +25,6 @@ public final class NodeSettings {
   final Map<Integer, InetSocketAddress> peers;
   Optional<Scope> recording = Optional.empty();
   int eventLoops = 1;
-  int storageThreads = 1;
   boolean replicated;
   Set<Interface<?>> local = Set.of();
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
@@ -52,11 +51,6 @@ public final class NodeSettings {
 
   public NodeSettings eventLoops(int count) {
     eventLoops = positive(count);
-    return this;
-  }
-
-  public NodeSettings storageThreads(int count) {
-    storageThreads = positive(count);
     return this;
   }
 
@@ -134,7 +128,7 @@ public final class NodeSettings {
 
   private static int positive(int threads) {
     if (threads < 1) {
-      throw new IllegalArgumentException("a pool needs at least one thread");
+      throw new IllegalArgumentException("a node needs at least one thread");
     }
     return threads;
   }

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import java.io.IOException;
@@ -20,13 +19,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node as its owner sees it. */
@@ -98,35 +94,6 @@ class NodeTest {
         .hasCauseInstanceOf(NoSuchElementException.class);
     stage.expect("before");
     assertThat(stage.heard).isEmpty();
-  }
-
-  @Test
-  @Timeout(60)
-  void aStuckStorageThreadHoldsUpThoseWhoFeedItUntilItMoves() throws InterruptedException {
-    Node node = stage.start(stage.settings(0), A, STORED);
-    var stuck = new Semaphore(0);
-    var fed = new AtomicLong();
-    tell(node, STORED, _ -> stuck.acquireUninterruptibly());
-    tell(node, A, context -> feed(fed, context));
-    try {
-      while (!node.marks().containsKey("runtime: waits for a storage thread")) {
-        Thread.sleep(5);
-      }
-      Thread.sleep(200);
-      assertThat(fed.get()).isLessThan(200_000);
-    } finally {
-      stuck.release();
-    }
-    stage.expect("all fed");
-  }
-
-  private static void feed(AtomicLong fed, Context context) {
-    if (fed.incrementAndGet() == 1_000_000) {
-      context.send(STORED, "all fed");
-    } else {
-      context.send(STORED, (Puppet.Order) _ -> {});
-      context.soon((Puppet.Order) next -> feed(fed, next));
-    }
   }
 
   @Test

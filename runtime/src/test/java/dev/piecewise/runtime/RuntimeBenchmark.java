@@ -129,9 +129,7 @@ final class RuntimeBenchmark {
       throws InterruptedException {
     var done = new CountDownLatch(REPLICAS);
     Binding writers =
-        Binding.of(_ -> new Writer(steps / REPLICAS, perSync, nth, done), FACE)
-            .storing(storage)
-            .on(Pool.STORAGE_THREADS);
+        Binding.of(_ -> new Writer(steps / REPLICAS, perSync, nth, done), FACE).storing(storage);
     var settings = new NodeSettings("benchmark", 0, folder, Map.of(0, Stage.freeAddress(0)));
     try (Node node = Node.open(settings, CODEC, List.of(writers))) {
       node.start(IntStream.range(0, REPLICAS).mapToObj(i -> FACE.at(0, "" + i)).toList());

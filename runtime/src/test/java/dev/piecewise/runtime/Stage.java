@@ -57,7 +57,6 @@ final class Stage implements AutoCloseable {
   NodeSettings settings(String cluster, int id, String subfolder) {
     return new NodeSettings(cluster, id, folder.resolve(subfolder), addresses)
         .eventLoops(2)
-        .storageThreads(2)
         .flushPause(Duration.ZERO)
         .onFailure(failures::add);
   }
@@ -70,9 +69,7 @@ final class Stage implements AutoCloseable {
             CODEC,
             List.of(
                 Binding.of(puppets, ON_LOOP, ALIAS).storing(Storage.SHARED_LOG),
-                Binding.of(puppets, ON_STORAGE)
-                    .storing(Storage.ROCKS_DB)
-                    .on(Pool.STORAGE_THREADS)));
+                Binding.of(puppets, ON_STORAGE).storing(Storage.ROCKS_DB)));
     nodes.add(node);
     return node;
   }
