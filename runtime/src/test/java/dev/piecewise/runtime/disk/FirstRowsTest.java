@@ -1,0 +1,78 @@
+package dev.piecewise.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.codec.Codec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+
+/** Rows that are in a {@link RocksStore} before any machine has written there. */
+class FirstRowsTest {
+  private static final Codec CODEC = Codec.of(List.of(), List.of());
+  private static final Bytes END = Bytes.wrap(new byte[] {-1});
+
+  @TempDir Path folder;
+
+  /** Keys often share their first eight bytes, begin one another, and lie on both sides of 128. */
+  @Test
+  void anAdoptedFileHasItsRowsInOrderAndPassesTheScrub() throws IOException {
+    var random = new Random(1);
+    Disk expected = new MemoryDisk(_ -> {});
+    var sorter = new RowSorter(folder.resolve("sorting"), 2, CODEC);
+    try (var chute = sorter.newChute()) {
+      for (int row = 0; row < 20_000; row++) {
+        var key = new byte[random.nextInt(14)];
+        for (int i = 0; i < key.length; i++) {
+          key[i] = (byte) (random.nextInt(2) * 200);
+        }
+        Object value = row % 1000 == 0 ? "x".repeat(40_000) : row;
+        if (expected.get(Bytes.wrap(key)) == null) {
+          expected.put(Bytes.wrap(key), value);
+          chute.add(1, Bytes.wrap(key), value);
+        }
+      }
+    }
+    try (var store = (RocksStore) open()) {
+      store.adopt("owner", sorter.sort(1));
+    }
+    try (DiskStore store = open()) {
+      store.verify(Files::newInputStream);
+      assertThat(rowsOf(store.disk("owner", _ -> {}))).isEqualTo(rowsOf(expected));
+    }
+  }
+
+  @Test
+  void rowsFromWhenAllSharedOneFamilyGoToTheirOwnersOnce() throws Exception {
+    open().close();
+    try (var old = RocksDB.open(folder.toString())) {
+      for (String owner : List.of("a", "ab")) {
+        old.put(Bytes.of(owner).concat(END).concat(Bytes.of("key")).unwrap(), CODEC.encode(owner));
+      }
+    }
+    try (DiskStore store = open()) {
+      assertThat(store.disk("a", _ -> {}).get(Bytes.of("key"))).isEqualTo("a");
+      store.disk("a", _ -> {}).put(Bytes.of("key"), "later");
+    }
+    try (DiskStore store = open()) {
+      assertThat(store.disk("a", _ -> {}).get(Bytes.of("key"))).isEqualTo("later");
+      assertThat(rowsOf(store.disk("ab", _ -> {})))
+          .containsExactly(new Disk.Row(Bytes.of("key"), "ab"));
+    }
+  }
+
+  private DiskStore open() throws IOException {
+    return StoreKind.ROCKS_DB.open(folder, Throwable::printStackTrace);
+  }
+
+  private static List<Disk.Row> rowsOf(Disk disk) {
+    return disk.scan(Bytes.EMPTY, END, Integer.MAX_VALUE);
+  }
+}
