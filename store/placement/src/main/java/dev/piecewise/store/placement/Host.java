@@ -79,6 +79,8 @@ public final class Host implements Machine<Object> {
   /** Null unless the roll is being called. */
   private Muster muster;
 
+  private int calls;
+
   public Host(Setting setting, PlacementSettings settings) {
     this.setting = setting;
     this.settings = settings;
@@ -123,12 +125,15 @@ public final class Host implements Machine<Object> {
           context.send(Post.HOST.at(node), hearsay(known));
         }
       }
-      case Post.CallTheRoll() -> muster = new Muster(settings.patience().down());
-      case Post.RollCall(int node, Chart theirs) -> {
+      case Post.CallTheRoll() ->
+          muster =
+              new Muster(new Post.Call(context.incarnation(), ++calls), settings.patience().down());
+      case Post.RollCall(int node, Chart theirs, Post.Call call) -> {
         if (theirs.epoch() > chart.epoch()) {
           adopt(theirs.since(chart.epoch()), context);
         }
-        var answer = new Post.Present(context.self().node(), durable, hearsay(theirs.epoch()));
+        var answer =
+            new Post.Present(context.self().node(), durable, hearsay(theirs.epoch()), call);
         context.send(Post.HOST.at(node), answer);
       }
       case Post.Present answer when muster != null -> {

@@ -14,24 +14,29 @@ import java.util.stream.IntStream;
  * it. One node may stay away, as the one that is gone for good: it can cost a shard one replica.
  */
 final class Muster {
+  private final Post.Call name;
+
   /** By node, the epoch of the chart that it has on disk. */
   private final TreeMap<Integer, Long> present = new TreeMap<>();
 
   /** How much longer the last node is waited for. */
   private int graceTicks;
 
-  Muster(int graceTicks) {
+  Muster(Post.Call name, int graceTicks) {
+    this.name = name;
     this.graceTicks = graceTicks;
   }
 
   void call(Chart chart, int nodes, Context context) {
     graceTicks = Math.max(0, graceTicks - 1);
-    var call = new Post.RollCall(context.self().node(), chart);
+    var call = new Post.RollCall(context.self().node(), chart, name);
     absent(chart, nodes).forEach(node -> context.send(Post.HOST.at(node), call));
   }
 
   void hear(Post.Present answer) {
-    present.put(answer.node(), answer.durable());
+    if (answer.call().equals(name)) {
+      present.put(answer.node(), answer.durable());
+    }
   }
 
   /** The nodes that are still waited for. */

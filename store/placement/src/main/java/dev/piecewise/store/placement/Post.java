@@ -59,10 +59,13 @@ public final class Post {
   /** From an operator who means to vouch for the node's disk: see {@link Muster}. */
   public record CallTheRoll() implements ToHost {}
 
-  public record RollCall(int node, Chart chart) implements ToHost {}
+  /** Names one calling of the roll. An answer to an earlier one may say less than is known now. */
+  public record Call(long incarnation, int number) {}
+
+  public record RollCall(int node, Chart chart, Call call) implements ToHost {}
 
   /** Answers a {@link RollCall} with all that the node knows beyond it. */
-  public record Present(int node, long durable, News news) implements ToHost {}
+  public record Present(int node, long durable, News news, Call call) implements ToHost {}
 
   public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
 }

@@ -12,6 +12,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
 import dev.piecewise.store.placement.Directory;
@@ -54,12 +55,13 @@ final class PolicyChecks {
         anything("at-once", 3).reachesMark("request held up"),
         prompt(),
         repairs(),
+        RollCallCheck.check(),
         SplitterCheck.check());
   }
 
   private static Check anything(String name, int window) {
     return Check.named("placement.anything." + name)
-        .of(UNEVEN.onModels(TRUSTING, SPLITS, DIRECTORY))
+        .of(Sites.showingOnly(Placement.DESK, UNEVEN.withModels(TRUSTING, SPLITS, DIRECTORY)))
         .refines(Placements.modelWithoutExcuses(UNEVEN.founding(), UNEVEN.replicas()))
         .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), window))
         .faults(FAULTS)
@@ -74,7 +76,7 @@ final class PolicyChecks {
   /** Hosts' ticks and operators' resends are for faults. */
   private static Check prompt() {
     return Check.named("placement.prompt")
-        .of(UNEVEN.onModels(TRUSTING, SPLITS, DIRECTORY))
+        .of(UNEVEN.withModels(TRUSTING, SPLITS, DIRECTORY))
         .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), 1))
         .faults(Faults.reordering())
         .promptly(5_000, PolicyChecks::isReady)

@@ -139,11 +139,11 @@ public record Sites(Chart founding, int spares) {
 
   /** Placement on models of all that it uses, held to its promises, with only its desks showing. */
   Piece onModels(PlacementSettings.Patience patience, int splits) {
-    return onModels(patience, splits, nodes());
+    return showingOnly(Placement.DESK, withModels(patience, splits, nodes()));
   }
 
-  /** The same, where only these nodes ever lead the directory. */
-  Piece onModels(PlacementSettings.Patience patience, int splits, List<Integer> directory) {
+  /** The same with nothing hidden, where only these nodes ever lead the directory. */
+  Piece withModels(PlacementSettings.Patience patience, int splits, List<Integer> directory) {
     Piece all =
         placement(patience)
             .and(Tables.model(Group.nameOf(Group.DIRECTORY), directory, Contents.EMPTY))
@@ -157,9 +157,7 @@ public record Sites(Chart founding, int spares) {
               .toList();
       all = all.and(Shards.model(anywhere, shard.id(), children, Map.of(), ShardModel.Aging.NONE));
     }
-    return showingOnly(
-        Placement.DESK,
-        Placements.promising(all, founding).watchedBy("honest hosts", HonestHosts::new));
+    return Placements.promising(all, founding).watchedBy("honest hosts", HonestHosts::new);
   }
 
   public static Piece showingOnly(Interface<?> face, Piece piece) {
