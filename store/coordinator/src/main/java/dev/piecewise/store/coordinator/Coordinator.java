@@ -48,7 +48,7 @@ public final class Coordinator implements Machine<Object> {
 
   /** Whether it has no work in hand, counts none, and has stopped its timer. */
   public boolean isAtRest() {
-    return !ticking && jobs.isAtRest();
+    return !ticking && jobs.isAtRest() && gate.isAtRest();
   }
 
   @Override

@@ -71,6 +71,13 @@ final class Gate {
     return main.needsTicks() || !crowded.isEmpty() || refusals.needTicks();
   }
 
+  boolean isAtRest() {
+    return seats == 0
+        && waitingSeats == 0
+        && main.window.isIdle()
+        && byShard.values().stream().allMatch(shard -> shard.window.isIdle());
+  }
+
   /** How long shards are taking to answer, in ticks. */
   int delayTicks() {
     return (int) (delays.usualMillis() / settings.tick().toMillis());

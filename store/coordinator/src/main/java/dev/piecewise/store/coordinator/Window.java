@@ -23,6 +23,10 @@ final class Window {
     return PARTS * inUse < limitParts;
   }
 
+  boolean isIdle() {
+    return inUse == 0;
+  }
+
   boolean isNarrow() {
     return 2 * limitParts < 3 * PARTS * least;
   }

@@ -14,7 +14,11 @@ public final class ReplicationChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            DeepChecks.all(), ExhaustiveChecks.all(), DamageChecks.all(), RetirementChecks.all())
+            DeepChecks.all(),
+            ExhaustiveChecks.all(),
+            DamageChecks.all(),
+            RetirementChecks.all(),
+            List.of(Vouching.check()))
         .flatMap(List::stream)
         .toList();
   }
