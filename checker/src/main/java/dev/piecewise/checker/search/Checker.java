@@ -27,7 +27,6 @@ public final class Checker {
   private static final int ROUNDS_BEFORE_REPEATING = 5;
   private static final int MORE_ROUNDS_FOR_GOALS = 8;
   private static final int FEW_CAMPAIGNS = 4;
-  private static final int SPARE_TIMERS = 4;
   private static final int SCOUTS = 128;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
@@ -114,7 +113,7 @@ public final class Checker {
     }
     List<History> starts = List.of(History.EMPTY);
     if (last instanceof Search.Staged staged) {
-      starts = find(staged, staged.starts());
+      starts = new Starts(session).find(staged, staged.starts());
       covered.add("from " + starts.size() + " states where " + staged.goal().name());
       last = staged.then();
     }
@@ -140,7 +139,9 @@ public final class Checker {
     for (int round = 0; round == 0 || (timed && !session.allowance.isTimeUp()); round++) {
       if (staged != null) {
         try {
-          starts = find(staged, timed ? Math.min(staged.starts(), 2 + 2 * round) : staged.starts());
+          starts =
+              new Starts(session)
+                  .find(staged, timed ? Math.min(staged.starts(), 2 + 2 * round) : staged.starts());
           startsUsed += starts.size();
         } catch (Counterexample | GaveUp failure) {
           if (round == 0 || !isBadLuck(failure)) {
@@ -175,29 +176,6 @@ public final class Checker {
     return failure instanceof Counterexample found
         ? found.violation.kind() == Violation.Kind.UNREACHED
         : ((GaveUp) failure).steps == null && session.allowance.isTimeUp();
-  }
-
-  private List<History> find(Search.Staged stage, int wanted) {
-    Search.Staged earlier = stage.finder() instanceof Search.Staged staged ? staged : null;
-    List<History> starts =
-        earlier == null ? List.of(History.EMPTY) : find(earlier, earlier.starts());
-    var finder = (Search.Deep) (earlier == null ? stage.finder() : earlier.then());
-    var search = new DeepSearch(session, finder, starts, stage.goal(), wanted);
-    search.run();
-    int timers = finder.bounds().most(Bounds.Limit.TIMERS);
-    if (search.found().isEmpty() && timers < SPARE_TIMERS) {
-      // A harmless change may leave to a heartbeat what was done at once, and the start is no
-      // worse.
-      Bounds patient = finder.bounds().timers(SPARE_TIMERS);
-      var again = new Search.Deep(patient, finder.runs(), finder.stepsEach(), finder.strategies());
-      search = new DeepSearch(session, again, starts, stage.goal(), wanted);
-      search.run();
-    }
-    if (search.found().isEmpty()) {
-      session.allowance.requireTime();
-      throw new Counterexample(neverReaches(List.of(stage.goal().name())), List.of());
-    }
-    return search.found();
   }
 
   /**
@@ -287,11 +265,7 @@ public final class Checker {
       boolean gotSomewhere = missing.size() < check.goals().size() + check.marks().size();
       return result(gotSomewhere ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
     }
-    return result(Verdict.VIOLATED, neverReaches(missing), null);
-  }
-
-  private Violation neverReaches(List<String> missing) {
-    return Violation.unreached(missing, session.wiring.subjectName());
+    return result(Verdict.VIOLATED, session.neverReaches(missing), null);
   }
 
   private Result result(Verdict verdict, Violation violation, Path trace) {

@@ -2,6 +2,7 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.refine.Acceptor;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Coverage;
@@ -10,6 +11,7 @@ import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the parts of one run of a check share. */
@@ -75,6 +77,10 @@ final class Session {
     }
     world.testInvariantsEvery(1);
     return world;
+  }
+
+  Violation neverReaches(List<String> missing) {
+    return Violation.unreached(missing, wiring.subjectName());
   }
 
   void limitAcceptor() {
