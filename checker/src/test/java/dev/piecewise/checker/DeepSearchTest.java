@@ -86,8 +86,10 @@ class DeepSearchTest {
    * Polls Bob once in a long while, and takes the very next message for his answer to that poll.
    */
   static final class Pollster extends Idle {
-    private static final int BETWEEN_POLLS = 100;
+    private static final int BETWEEN_POLLS = 50;
     private int next;
+    private int lastMisled;
+    private int timesMisled;
 
     record Poll(int number) {}
 
@@ -101,8 +103,9 @@ class DeepSearchTest {
       boolean polling = next % BETWEEN_POLLS == 0;
       if (message.equals(polling ? new Poll(next) : next)) {
         context.send(BOB.at(1), ++next % BETWEEN_POLLS == 0 ? new Poll(next) : next);
-      } else {
-        Require.that(!polling || !(message instanceof Poll), "an answer is to the latest poll");
+      } else if (polling && message instanceof Poll && lastMisled < next) {
+        lastMisled = next;
+        Require.that(++timesMisled < 4, "copies at random moments never mislead it so often");
       }
     }
   }
@@ -116,7 +119,7 @@ class DeepSearchTest {
 
   @Test
   void anOldAnswerComesJustWhenANewOneIsAwaited() {
-    Search few = Search.deep(Bounds.standard().duplicates(100), 60, 500, Search.Strategy.PCT);
+    Search few = Search.deep(Bounds.standard().duplicates(1_000), 60, 900, Search.Strategy.PCT);
     violationOf(between(Pollster::new, Parrot::new).faults(Faults.lossy()).search(few), OPTIONS);
   }
 
