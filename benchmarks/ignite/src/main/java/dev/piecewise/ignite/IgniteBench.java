@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -63,8 +64,8 @@ public final class IgniteBench implements Callable<Integer> {
   private long seed = ThreadLocalRandom.current().nextLong(1L << 48);
 
   // Replies come in order, so with few connections a cold transfer would wait behind a hot one.
-  @Option(names = "--connections", description = "From each load thread to each door.")
-  private int connections = 32;
+  @Option(names = "--connections", description = "A quarter of those to each door.")
+  private int connections = 16;
 
   @Option(names = "--under", paramLabel = "DIR", description = "Where its folder is made.")
   private Path parent = Folders.home();
@@ -96,7 +97,10 @@ public final class IgniteBench implements Callable<Integer> {
       progress("Starting Ignite...");
       members.start(settings, spec.commandLine().getParseResult().originalArgs());
       progress("Primed at %,d transfers/s, in closed loop.".formatted(members.primedPerSecond()));
-      var cluster = new Cluster(settings.doorAddresses(), slot -> slot * SHARDS / Cluster.SLOTS);
+      // The ledger opens and audits with a few threads for each address that it is given.
+      var addresses =
+          Collections.nCopies(4, settings.doorAddresses()).stream().flatMap(List::stream).toList();
+      var cluster = new Cluster(addresses, slot -> slot * SHARDS / Cluster.SLOTS);
       var ledger = new Ledger(cluster, accounts, zipf, seed);
       progress("Opening %,d accounts...".formatted(accounts));
       ledger.openAccounts();

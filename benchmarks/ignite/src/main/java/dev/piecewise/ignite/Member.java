@@ -19,6 +19,12 @@ final class Member {
     int process = Integer.parseInt(arguments[0]);
     Path folder = Path.of(arguments[1]);
     Settings settings = IgniteBench.settings(Arrays.copyOfRange(arguments, 2, arguments.length));
+    // Nothing fails in this benchmark, so a failure must end the run and not just spoil it.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          failure.printStackTrace(System.out);
+          Runtime.getRuntime().halt(1);
+        });
     Thread.ofPlatform().start(Member::haltAtEndOfInput);
     Rows rows = join(process, folder, settings);
     var tellers = new Tellers(rows, settings);

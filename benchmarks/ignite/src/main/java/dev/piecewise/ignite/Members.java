@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 
 /** The processes of one run, and their folder. Ctrl-C leaves neither behind. */
 final class Members implements AutoCloseable {
@@ -105,7 +106,6 @@ final class Members implements AutoCloseable {
     Instant deadline = Instant.now().plus(TIME_TO_START);
     while (!Files.exists(readyFile(folder, process))) {
       if (!processes.get(process).isAlive() || Instant.now().isAfter(deadline)) {
-        System.err.print(Files.readString(log(process)));
         throw new Exit(Exit.FAILED, "process " + process + " did not start.");
       }
       Thread.sleep(100);
@@ -122,8 +122,17 @@ final class Members implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    var dead =
+        IntStream.range(0, processes.size())
+            .filter(at -> !processes.get(at).isAlive())
+            .boxed()
+            .toList();
     processes.forEach(process -> process.destroyForcibly().onExit().join());
+    processes.clear();
     try {
+      for (int process : dead) {
+        System.err.print(Files.readString(log(process)));
+      }
       Folders.erase(folder);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -1,6 +1,5 @@
 package dev.piecewise.ignite;
 
-import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 
@@ -8,8 +7,7 @@ import java.util.Map;
  * One transfer. Its journal entry doubles as the record of its id, which spares Ignite a row; one
  * that is declined leaves {@link #DECLINED} there, so that a resend is declined too.
  */
-record Payment(String from, String to, long amount, String journalKey, String entry)
-    implements Serializable {
+record Payment(String from, String to, long amount, String journalKey, String entry) {
   static final String DECLINED = "";
 
   /** From {@code TXN id ADDMIN from -amount 0 ADD to amount SET key entry}. */

@@ -23,9 +23,7 @@ final class Settings {
     /** Locks the keys in one order, and reads them under the locks. */
     PESSIMISTIC,
     /** Serializable, and tried again after a conflict. */
-    OPTIMISTIC,
-    /** Pessimistic, with the balances changed where they lie, by entry processors. */
-    PROCESSORS
+    OPTIMISTIC
   }
 
   @Option(names = "--nodes", description = "Server processes.")
@@ -48,9 +46,6 @@ final class Settings {
 
   @Option(names = "--locking", description = "One of ${COMPLETION-CANDIDATES}.")
   Locking locking = Locking.PESSIMISTIC;
-
-  @Option(names = "--colocate", description = "Runs a transfer at its busier account's primary.")
-  boolean colocate;
 
   @Option(names = "--stripes", description = "Each server's threads for cache messages and syncs.")
   int stripes = 32;

@@ -12,21 +12,17 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.apache.ignite.Ignition;
 
 /** The threads that run one door's transfers, since an Ignite transaction belongs to a thread. */
 final class Tellers {
-  static volatile Tellers local;
   private final Rows rows;
   private final Settings settings;
   private final BlockingQueue<Payment> waiting = new LinkedBlockingQueue<>();
   private final Map<Payment, CompletableFuture<Boolean>> open = new ConcurrentHashMap<>();
-  private final Map<String, Integer> seen = new ConcurrentHashMap<>();
 
   Tellers(Rows rows, Settings settings) {
     this.rows = rows;
     this.settings = settings;
-    local = this;
     for (int each = 0; each < settings.threads; each++) {
       Thread.ofPlatform().daemon().name("teller-" + each).start(this::work);
     }
@@ -47,8 +43,7 @@ final class Tellers {
       while (true) {
         var batch = new ArrayList<>(List.of(waiting.take()));
         waiting.drainTo(batch, settings.batch - 1);
-        List<Boolean> outcomes =
-            settings.colocate ? List.of(colocated(batch.getFirst())) : transact(batch);
+        List<Boolean> outcomes = transact(batch);
         for (int index = 0; index < batch.size(); index++) {
           open.remove(batch.get(index)).complete(outcomes.get(index));
         }
@@ -58,41 +53,7 @@ final class Tellers {
     }
   }
 
-  private boolean colocated(Payment payment) {
-    int paid = seen.merge(payment.from(), 1, Integer::sum);
-    int received = seen.merge(payment.to(), 1, Integer::sum);
-    return Ignition.ignite()
-        .compute()
-        .affinityCall(
-            Grid.CACHE,
-            paid > received ? payment.from() : payment.to(),
-            new Errand(payment.keys(), payment.amount(), payment.entry()));
-  }
-
-  private static final class Errand implements org.apache.ignite.lang.IgniteCallable<Boolean> {
-    private final String[] keys;
-    private final long amount;
-    private final String entry;
-
-    Errand(List<String> keys, long amount, String entry) {
-      this.keys = keys.toArray(String[]::new);
-      this.amount = amount;
-      this.entry = entry;
-    }
-
-    @Override
-    public Boolean call() {
-      return local
-          .transact(List.of(new Payment(keys[1], keys[2], amount, keys[0], entry)))
-          .getFirst();
-    }
-  }
-
   private List<Boolean> transact(List<Payment> batch) {
-    if (settings.locking == Settings.Locking.PROCESSORS) {
-      return List.of(
-          rows.inTransaction(() -> Adding.pay(((Rows.Thick) rows).cache(), batch.getFirst())));
-    }
     SequencedSet<String> keys = inLockingOrder(batch);
     return rows.inTransaction(
         () -> {

@@ -1,5 +1,5 @@
 // The sequence diagram: a column for each machine that takes part, and a row for each step.
-const ROW = 26;
+const ROW = Math.max(26, Math.min(48, Math.floor((innerHeight - 190) / data.frames.length)));
 const GUTTER = 44;
 const LETTER = 6.6;
 
@@ -27,7 +27,7 @@ function drawDiagram(room, goTo) {
     const [title, generated] = lane.name.replace(/@-?\d+$/, "").split(/\/(?=#)/);
     return html("div", { style: `width: ${column}px`, title: `${lane.name}, of ${lane.piece}` },
       html("div", { class: lane.standIn ? "lane stand-in" : "lane" },
-        html("b", {}, shared ? lane.piece : title),
+        html("b", {}, title),
         generated && html("small", {}, generated),
         html("small", {}, `${shared ? "nodes" : "node"} ${lane.nodes.join(", ")}`)));
   };
