@@ -30,7 +30,7 @@ final class Settings {
   int nodes = 3;
 
   @Option(names = "--partitions", description = "Each has a primary and two backups.")
-  int partitions = 256;
+  int partitions = 32;
 
   @Option(names = "--client", description = "One of ${COMPLETION-CANDIDATES}.")
   Client client = Client.EMBEDDED;
