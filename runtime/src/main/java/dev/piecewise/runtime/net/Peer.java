@@ -30,6 +30,9 @@ final class Peer {
   /** TCP backs off for a long time after a cut, so a new connection heals sooner than the old. */
   private static final int HANG_UP_TICKS = 40;
 
+  /** Likewise for a dial that nothing has answered, which TCP would repeat only after a second. */
+  private static final int REDIAL_TICKS = 12;
+
   private final Network network;
   private final int node;
   private final int suspicionTicks;
@@ -179,7 +182,7 @@ final class Peer {
     } else if (unansweredTicks > 0) {
       unansweredTicks++;
       suspected |= patience.isExceededBy(unansweredTicks);
-      if (unansweredTicks > suspicionTicks + HANG_UP_TICKS) {
+      if (unansweredTicks > suspicionTicks + (channel.isActive() ? HANG_UP_TICKS : REDIAL_TICKS)) {
         channel.close();
       }
     } else if (quietTicks >= (wanted ? PING_TICKS : IDLE_PING_TICKS)) {

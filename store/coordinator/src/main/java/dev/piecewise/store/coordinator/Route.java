@@ -95,8 +95,10 @@ final class Route {
   /** Takes a replica's word, and tells whether the waiting requests must be sent again. */
   boolean hear(Shard.Leader hint, Context context) {
     boolean fromLeader = hint.node() == leader.node();
-    if (hint.leader() == hint.node()) {
-      boolean resend = denied || !fromLeader;
+    // A leader that wakes from a pause answers old probes before it learns that it is deposed.
+    if (hint.leader() == hint.node() && (fromLeader || isSearching())) {
+      // After a cut, parts that stayed lost would leave the others holding their keys.
+      boolean resend = denied || !fromLeader || isSoughtFor(settings.resendTicks());
       leader = leader.on(hint.node());
       denied = false;
       searchTicks = 0;
