@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * @param memoryBytes what stored states may take before the search gives up
  * @param patience how long one handler may run before it is said never to return
  * @param suite the suite that can find the check again for a replay, or null
+ * @param progress is told how far the search is: once a second, and after each exhaustive pass
  */
 public record Options(
     int threads,

@@ -12,6 +12,8 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.machine.Spontaneous;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -108,11 +110,13 @@ class SearchTest {
 
   @Test
   void boundsRiseAndTheResultNamesThem() {
-    var passes = new ArrayList<String>();
+    List<String> passes = Collections.synchronizedList(new ArrayList<>());
     Result result =
         wanderers()
             .search(Search.exhaustive(Bounds.standard().mishaps(5)))
             .run(OPTIONS.progress(passes::add));
+    // On a slow machine the reports of each second come in between.
+    passes.removeIf(line -> !line.contains(" within "));
     assertThat(passes).hasSize(4).first().asString().contains("all 3 states", "mishaps <= 1");
     assertThat(result.states()).isEqualTo(21);
     assertThat(result.summary()).contains("mishaps <= 5", "cut off by mishaps");

@@ -47,7 +47,8 @@ public final class Reexecution {
   /** Searches, and writes a trace if it finds a violation. */
   public Result run() {
     try (var crew = new Crew(options)) {
-      crew.supervise(() -> search(crew));
+      crew.supervise(
+          () -> search(crew), () -> options.progress().accept(check.name() + ": " + tally));
       if (tally.failure() == null) {
         return held();
       }

@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class BreadthFirst {
 
   private static final int BLOCKS_BETWEEN_HEAP_READINGS = 8;
-  private static final long REPORT_EVERY_SECONDS = 5;
 
   private final Session session;
   private final Catalog catalog;
@@ -38,7 +36,6 @@ final class BreadthFirst {
   private final StateSet seen;
   private final Map<Bytes, History> starts = new HashMap<>();
   private final List<List<Block>> levels = new ArrayList<>();
-  private double reportedSeconds;
   private volatile boolean misled;
 
   BreadthFirst(Session session, Catalog catalog, Bounds bounds, boolean reductions) {
@@ -79,7 +76,6 @@ final class BreadthFirst {
       level.forEach(Block::wake);
       levels.add(level);
       level = next;
-      reportNowAndThen();
     }
   }
 
@@ -103,20 +99,6 @@ final class BreadthFirst {
           }
         });
     return writers.stream().flatMap(writer -> writer.takeBlocks().stream()).toList();
-  }
-
-  private void reportNowAndThen() {
-    if (session.allowance.elapsedSeconds() > reportedSeconds + REPORT_EVERY_SECONDS) {
-      reportedSeconds = session.allowance.elapsedSeconds();
-      String line =
-          String.format(
-              Locale.ROOT,
-              "%s: depth %d, %,d states",
-              session.check.name(),
-              levels.size(),
-              states());
-      session.options.progress().accept(line);
-    }
   }
 
   /** One thread's share of a level. */

@@ -39,7 +39,7 @@ public final class Checker {
 
   private final Runnable onViolation;
   private Session session;
-  private BreadthFirst pass;
+  private volatile BreadthFirst pass;
   private long states;
   private long storedBytes;
 
@@ -70,7 +70,7 @@ public final class Checker {
       if (isOnAgenda() && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
-      Verdict verdict = crew.supervise(this::search);
+      Verdict verdict = crew.supervise(this::search, this::reportProgress);
       List<String> missing = session.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
@@ -227,16 +227,21 @@ public final class Checker {
     release();
   }
 
+  private void reportProgress() {
+    options.progress().accept(check.name() + ": " + reach());
+  }
+
+  private String reach() {
+    BreadthFirst now = pass;
+    return now == null
+        ? sampled()
+        : String.format(
+            Locale.ROOT, "%,d states, complete to depth %d", now.states(), now.levels().size());
+  }
+
   /** Describes a search that ended early. */
   private void summarize(String why) {
-    String reach =
-        pass == null
-            ? sampled()
-            : String.format(
-                Locale.ROOT,
-                "%,d states, complete to depth %d",
-                pass.states(),
-                pass.levels().size());
+    String reach = reach();
     release();
     covered.add((why == null ? "" : why + ", ") + "after " + reach);
     if (!caveat.isEmpty()) {

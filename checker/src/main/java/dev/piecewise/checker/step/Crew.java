@@ -24,6 +24,8 @@ public final class Crew implements AutoCloseable {
    */
   private static final long TICK_MILLIS = 50;
 
+  private static final long TICKS_FOR_EACH_REPORT = 1000 / TICK_MILLIS;
+
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final Options options;
   private final ExecutorService pool;
@@ -51,6 +53,11 @@ public final class Crew implements AutoCloseable {
    * @throws Counterexample if a handler hangs
    */
   public <T> T supervise(Supplier<T> task) {
+    return supervise(task, () -> {});
+  }
+
+  /** The same, and this thread also reports on the task about once a second. */
+  public <T> T supervise(Supplier<T> task, Runnable report) {
     Future<T> future =
         pool.submit(
             () -> {
@@ -61,11 +68,14 @@ public final class Crew implements AutoCloseable {
               }
             });
     var ticks = new IdentityHashMap<Handler, Integer>();
-    while (true) {
+    for (long waits = 1; ; waits++) {
       try {
         return future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         tick(ticks);
+        if (waits % TICKS_FOR_EACH_REPORT == 0) {
+          report.run();
+        }
       } catch (ExecutionException | InterruptedException e) {
         throw unchecked(e);
       }

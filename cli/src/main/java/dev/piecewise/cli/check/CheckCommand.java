@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -266,29 +267,35 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
-    Options options =
-        time == null ? options().progress(line -> System.err.println("  " + line)) : options();
-    List<Agenda.Item> items =
-        selected.stream()
-            .map(entry -> new Agenda.Item(entry.check(), options.suite(entry.suite())))
-            .toList();
-    if (time == null) {
-      return Lineup.run(items, threads, result -> say(result.report()));
+    List<Result> results;
+    try (Board board = Board.onStandardError(selected.size())) {
+      List<Agenda.Item> items = selected.stream().map(entry -> itemOf(entry, board)).toList();
+      Consumer<Result> tell =
+          result ->
+              board.finish(
+                  result.check().name(),
+                  () -> {
+                    if (time == null || result.verdict() != Verdict.VIOLATED) {
+                      say(result.report());
+                    }
+                  });
+      if (time == null) {
+        return Lineup.run(items, threads, tell);
+      }
+      results = new Agenda(items, threads, timeLeft(), keepGoing, this::noteCost).run(tell);
     }
-    List<Result> results =
-        new Agenda(items, threads, timeLeft(), keepGoing, this::noteCost)
-            .run(
-                result -> {
-                  if (result.verdict() != Verdict.VIOLATED) {
-                    say(result.report());
-                  }
-                });
     noteCost();
     // Violations come last, where they are seen.
     results.stream()
         .filter(result -> result.verdict() == Verdict.VIOLATED)
         .forEach(result -> say(result.report()));
     return results;
+  }
+
+  private Agenda.Item itemOf(Catalogue.Entry entry, Board board) {
+    Check check = entry.check();
+    return new Agenda.Item(
+        check, options().suite(entry.suite()).progress(line -> board.update(check.name(), line)));
   }
 
   /** What this process has used up to the first violation, or else to the end of the search. */
