@@ -26,10 +26,12 @@
     <dependency>
       <groupId>com.esotericsoftware</groupId>
       <artifactId>kryo</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
+      <optional>true</optional>
     </dependency>
     <!-- For the junit package only. -->
     <dependency>

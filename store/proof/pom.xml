@@ -15,6 +15,11 @@
   <description>The plan that ties the components' checks into the service's promises.</description>
 
   <dependencies>
+    <!-- The checker's conform package needs it. -->
+    <dependency>
+      <groupId>com.esotericsoftware</groupId>
+      <artifactId>kryo</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-server</artifactId>
