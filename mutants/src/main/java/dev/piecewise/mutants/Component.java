@@ -26,7 +26,12 @@ enum Component {
 
   /** Its own checks, and those of the plan that run several real pieces together. */
   List<String> checks() {
-    return List.of(toString(), "store.on-log-models", "store.prompt", "store.resharding");
+    return List.of(
+        toString(),
+        "store.on-log-models",
+        "store.prompt",
+        "store.resharding",
+        "store.tidy-resharding");
   }
 
   @Override

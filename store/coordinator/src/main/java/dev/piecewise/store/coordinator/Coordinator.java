@@ -46,6 +46,11 @@ public final class Coordinator implements Machine<Object> {
     return jobs.size();
   }
 
+  /** What it has been told of where the shards are. */
+  public ShardMap map() {
+    return routes.map();
+  }
+
   /** Whether it has no work in hand, counts none, and has stopped its timer. */
   public boolean isAtRest() {
     return !ticking && jobs.isAtRest() && gate.isAtRest();

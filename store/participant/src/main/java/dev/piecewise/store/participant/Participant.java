@@ -98,6 +98,11 @@ public final class Participant implements Machine<Object> {
     return reign != null;
   }
 
+  /** What it has been told of where the shards are. */
+  public ShardMap map() {
+    return map;
+  }
+
   /** Whether it has no work in hand, and counts none. */
   public boolean isAtRest() {
     return reign == null || reign.isAtRest();

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Change.Move;
 import dev.piecewise.store.contracts.placement.Change.Split;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
@@ -22,9 +23,12 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyClient;
 import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.checks.Coordinators;
+import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.Tenant;
 import dev.piecewise.store.placement.checks.HonestHosts;
 import dev.piecewise.store.placement.checks.Sites;
 import dev.piecewise.store.replication.Replica;
@@ -34,6 +38,7 @@ import dev.piecewise.store.table.checks.RealTables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The whole store while it reshards, with no model in it. Only hosts and coordinators start with
@@ -65,7 +70,11 @@ final class Resharded {
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
-        withInvariants(progress()).control());
+        progress("store.tidy-resharding").search(Search.deep(STORM, 4, 4_000)),
+        withInvariants(progress("whole.resharding-progress"))
+            .reachesMark("shard split", "shard moved")
+            .search(Search.deep(STORM, 12, 5_000))
+            .control());
   }
 
   private static Check withInvariants(Check check) {
@@ -93,16 +102,29 @@ final class Resharded {
         .reachesMark("shard split", "shard moved", "directory moved", "replica erased");
   }
 
-  private static Check progress() {
-    return check("whole.resharding-progress", store(Sites.CALM).and(clients()))
+  private static Check progress(String name) {
+    return check(name, store(Sites.CALM).and(clients()))
         .patience(100_000)
         .finishes(
             "every change and request has its outcome, and each node runs just its replicas",
             view ->
                 SITES.isSettled(view)
                     && view.all(AnyClient.class).stream().allMatch(it -> it.unanswered() == 0))
-        .reachesMark("shard split", "shard moved")
-        .search(Search.deep(STORM, 12, 5_000));
+        .finishes("surplus replicas have stopped, and the rest know the map", Resharded::isTidy)
+        .reachesMark("replica erased");
+  }
+
+  private static boolean isTidy(View view) {
+    if (!SITES.isSettled(view)) {
+      return false;
+    }
+    Chart chart = view.only(TrueCharts.class).latest();
+    int replicas = chart.groups().stream().mapToInt(group -> group.members().size()).sum();
+    return view.all(Tenant.class).size() == replicas
+        && Stream.concat(
+                view.all(Participant.class).stream().map(Participant::map),
+                view.all(Coordinator.class).stream().map(Coordinator::map))
+            .allMatch(known -> known.with(chart.map()).equals(known));
   }
 
   private static Check check(String name, Piece subject) {

@@ -1,11 +1,14 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.checker.View;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Stored;
@@ -95,6 +98,33 @@ public final class Books {
         && rows(view, Stored.Recorded.class).findAny().isEmpty()
         && rows(view, Stored.Deletion.class).findAny().isEmpty()
         && cells(view).allMatch(Cell::isPresent);
+  }
+
+  /** A model may grow older at any time, so to a refinement check no forgetting is too early. */
+  static boolean idsAreKeptLongEnough(View view) {
+    for (TableModel table : view.all(TableModel.class)) {
+      Contents before = table.committed();
+      for (Table.Write write : table.open()) {
+        Contents after = before.after(write.changes());
+        long now = generationOf(after);
+        List<Bytes> kept = after.rows().stream().map(Disk.Row::key).toList();
+        for (Disk.Row row : before.rows()) {
+          if (row.value() instanceof Stored.Recorded id
+              && !kept.contains(row.key())
+              && now <= id.generation() + Participants.GENERATIONS_KEPT) {
+            return false;
+          }
+        }
+        before = after;
+      }
+    }
+    return true;
+  }
+
+  private static long generationOf(Contents contents) {
+    return only(Stored.Generation.class, contents.rows().stream().map(Disk.Row::value))
+        .mapToLong(Stored.Generation::number)
+        .sum();
   }
 
   static boolean everyVoteIsForgotten(View view) {

@@ -25,6 +25,8 @@ public final class Participants {
   /** So a value of two letters is a large one. */
   private static final int INLINE_BYTES = 1;
 
+  static final int GENERATIONS_KEPT = 1;
+
   /** The fewest states: no limit is met, and no advice is given unasked. */
   public static final Settings PLAIN = plain(64);
 
@@ -74,7 +76,7 @@ public final class Participants {
         settings.patience(),
         settings.copying(),
         settings.forgettingPeriod(),
-        Optional.of(new Settings.Retention(ANY, 1, ANY)));
+        Optional.of(new Settings.Retention(ANY, GENERATIONS_KEPT, ANY)));
   }
 
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */

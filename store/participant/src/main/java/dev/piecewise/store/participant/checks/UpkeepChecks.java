@@ -57,6 +57,7 @@ final class UpkeepChecks {
         .agingUpTo(Integer.MAX_VALUE)
         .allReal("participant.progress.long-lived", Workloads.LONG_LIVED, THOROUGH)
         .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .invariant("an id is kept for its time", Books::idsAreKeptLongEnough)
         .patience(10_000)
         .finishes(
             "ids and deleted keys are forgotten, and the leaders come to rest",

@@ -12,6 +12,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
@@ -30,8 +31,6 @@ final class PolicyChecks {
   /** No run is long enough for it to take a node for down. */
   private static final Patience TRUSTING = new Patience(1_000_000, 1_000_000, Optional.of(2));
 
-  private static final int FOUNDERS = 4;
-
   /**
    * It stays on these nodes. The table's model knows no members, and would let one that has left
    * lead for ever; a host finds such a leader only by being taken for down.
@@ -39,8 +38,11 @@ final class PolicyChecks {
   private static final List<Integer> DIRECTORY = List.of(0, 1);
 
   private static final Sites UNEVEN =
-      Sites.of(FOUNDERS, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0)))
-          .withSpare();
+      Sites.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0))).growingTo(2);
+
+  /** Too few nodes for whole groups, until one more joins that holds shards. */
+  private static final Sites SHORT =
+      Sites.of(2, DIRECTORY, List.of(List.of(0, 1), List.of(1, 0))).growingTo(3);
 
   /** As many as the shards' models have children for. */
   private static final int SPLITS = 3;
@@ -49,27 +51,28 @@ final class PolicyChecks {
 
   static List<Check> all() {
     return List.of(
-        anything("in-turn", 1)
+        anything("in-turn", UNEVEN, 1)
             .finishes("a shard is pinned as it was last told", Layouts::keepsPins)
-            .reachesMark("balancing move begun"),
-        anything("at-once", 3).reachesMark("request held up"),
+            .reachesMark("balancing move begun", "drain move begun"),
+        anything("at-once", UNEVEN, 3).reachesMark("request held up", "drain move begun"),
+        anything("short-of-nodes", SHORT, 2),
         prompt(),
         repairs(),
         RollCallCheck.check(),
         SplitterCheck.check());
   }
 
-  private static Check anything(String name, int window) {
+  private static Check anything(String name, Sites sites, int window) {
     return Check.named("placement.anything." + name)
-        .of(Sites.showingOnly(Placement.DESK, UNEVEN.withModels(TRUSTING, SPLITS, DIRECTORY)))
-        .refines(Placements.modelWithoutExcuses(UNEVEN.founding(), UNEVEN.replicas()))
-        .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), window))
+        .of(Sites.showingOnly(Placement.DESK, sites.withModels(TRUSTING, SPLITS, DIRECTORY)))
+        .refines(Placements.modelWithoutExcuses(sites.founding(), sites.replicas()))
+        .within(Placements.choosingOperator(founders(sites), menus(sites), window))
         .faults(FAULTS)
         .patience(30_000)
         .finishes(
             "every change ends, drained nodes are empty, and the rest are even",
-            view -> UNEVEN.isSettled(view) && Layouts.isTidy(view))
-        .reachesMark("shard split", "shard moved", "drain move begun")
+            view -> sites.isSettled(view) && Layouts.isTidy(view))
+        .reachesMark("shard split", "shard moved")
         .search(Search.deep(STORM.crashes(2), 40, 1_200));
   }
 
@@ -77,7 +80,7 @@ final class PolicyChecks {
   private static Check prompt() {
     return Check.named("placement.prompt")
         .of(UNEVEN.withModels(TRUSTING, SPLITS, DIRECTORY))
-        .within(Placements.choosingOperator(UNEVEN.nodes().subList(0, FOUNDERS), menus(), 1))
+        .within(Placements.choosingOperator(founders(UNEVEN), menus(UNEVEN), 1))
         .faults(Faults.reordering())
         .promptly(5_000, PolicyChecks::isReady)
         .finishes("every change ends", view -> view.only(AnyOperator.class).unanswered() == 0)
@@ -111,25 +114,31 @@ final class PolicyChecks {
         .search(Search.deep(STORM.crashes(1), 40, 500));
   }
 
+  private static List<Integer> founders(Sites sites) {
+    return sites.founding().members().stream().map(Member::id).toList();
+  }
+
   /** Every kind of change, about every shard and node, and some that do not exist. */
-  private static List<List<Change>> menus() {
+  private static List<List<Change>> menus(Sites sites) {
+    int founders = founders(sites).size();
     var splits = new ArrayList<Change>();
     var moves = new ArrayList<Change>();
     var roles = new ArrayList<Change>();
     for (int shard = Group.DIRECTORY; shard <= 3; shard++) {
       splits.add(new Change.Split(shard, Optional.empty()));
       splits.add(new Change.Split(shard, Optional.of(4096)));
-      for (int node = 0; shard >= 0 && node <= FOUNDERS; node++) {
-        moves.add(new Change.Move(shard, List.of(node, (node + 3) % FOUNDERS)));
+      for (int node = 0; shard >= 0 && node <= founders; node++) {
+        moves.add(new Change.Move(shard, List.of(node, (node + 3) % founders)));
       }
       moves.add(new Change.Move(shard, IntStream.rangeClosed(0, shard).boxed().toList()));
       roles.add(new Change.Unpin(shard));
     }
-    for (int node = DIRECTORY.size(); node <= FOUNDERS; node++) {
+    for (int node = DIRECTORY.size(); node <= founders; node++) {
       roles.add(new Change.Drain(node));
       roles.add(new Change.Undrain(node));
-      roles.add(new Change.Join(Sites.addressesOf(FOUNDERS), node % 2 == 0));
+      roles.add(new Change.Join(Sites.addressesOf(founders), true));
     }
+    roles.add(new Change.Join(Sites.addressesOf(founders), false));
     return List.of(roles, roles, moves, roles, splits, moves, roles, splits, roles, moves, splits);
   }
 }

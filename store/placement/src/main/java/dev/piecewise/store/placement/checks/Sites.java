@@ -37,9 +37,10 @@ import java.util.stream.IntStream;
  * A small cluster for a check, and the pieces of placement on it.
  *
  * @param founding the cluster as it is founded
+ * @param replicas how many a group should have, once there are enough nodes
  * @param spares how many more nodes run, with empty disks, and may join
  */
-public record Sites(Chart founding, int spares) {
+public record Sites(Chart founding, int replicas, int spares) {
   /** The checker fires timers at any time, so their lengths mean nothing here. */
   private static final Duration ANY = Duration.ofSeconds(1);
 
@@ -59,11 +60,12 @@ public record Sites(Chart founding, int spares) {
         IntStream.range(0, nodes)
             .mapToObj(id -> new Member(id, ShardMap.FOUNDING, addressesOf(id), Member.Role.HOLDER))
             .toList();
-    return new Sites(Chart.founding(members, directory, ShardMap.even(shards)), 0);
+    return new Sites(
+        Chart.founding(members, directory, ShardMap.even(shards)), shards.getFirst().size(), 0);
   }
 
-  Sites withSpare() {
-    return new Sites(founding, spares + 1);
+  Sites growingTo(int wantedReplicas) {
+    return new Sites(founding, wantedReplicas, 1);
   }
 
   public static Member.Addresses addressesOf(int node) {
@@ -72,10 +74,6 @@ public record Sites(Chart founding, int spares) {
 
   public List<Integer> nodes() {
     return IntStream.range(0, founding.members().size() + spares).boxed().toList();
-  }
-
-  public int replicas() {
-    return founding.shards().getFirst().members().size();
   }
 
   /** Real hosts and directories. The table's model does not know who has been created. */
