@@ -30,6 +30,7 @@ final class Ballot implements Round {
   /** For each part, null until it is heard. */
   private final List<Vote> votes;
 
+  private boolean declined;
   private boolean withdrawn;
   private int readBytes;
   private long resultBytes;
@@ -81,6 +82,7 @@ final class Ballot implements Round {
       return Optional.empty();
     }
     votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(yes) : vote);
+    declined |= vote instanceof Vote.Declined;
     resultBytes += votes.get(part).resultBytes();
     if (vote instanceof Vote.No) {
       announce(false, routes, context);
@@ -89,7 +91,7 @@ final class Ballot implements Round {
     if (votes.contains(null)) {
       return Optional.empty();
     }
-    announce(votes.stream().allMatch(Vote.Yes.class::isInstance), routes, context);
+    announce(!declined, routes, context);
     return Optional.of(
         new Shard.Voted(attempt, slot, tooLarge ? firstFailure() : split.join(votes)));
   }
@@ -153,7 +155,7 @@ final class Ballot implements Round {
 
   @Override
   public boolean mayWrite() {
-    return writes && votes.stream().noneMatch(Vote.Declined.class::isInstance);
+    return writes && !declined;
   }
 
   @Override

@@ -60,7 +60,8 @@ final class FairQueue {
       boolean excessive = 2 * line.standingTicks >= longTicks && line.passes.size() >= share;
       boolean cut = (overloaded && excessive) || refusals.isGreedy(entry.getKey());
       int hastyTicks = cut ? refusals.holdTicks() : settings.patienceTicks();
-      for (int left = line.passes.size(); left > 0; left--) {
+      int before = line.passes.size();
+      for (int left = before; left > 0; left--) {
         Pass pass = line.passes.removeFirst();
         if (++pass.ticks < (pass.request.patient() ? settings.patienceTicks() : hastyTicks)) {
           line.passes.addLast(pass);
@@ -68,6 +69,9 @@ final class FairQueue {
           size--;
           overdue.accept(pass);
         }
+      }
+      if (cut && line.passes.size() < before) {
+        refusals.refused(entry.getKey(), before - line.passes.size());
       }
     }
     byClient.values().removeIf(line -> line.passes.isEmpty());

@@ -15,15 +15,38 @@ import java.util.List;
 final class Fingerprint {
   private static final int BYTES = 16;
 
-  private final MessageDigest digest = sha256();
-  private final ByteBuffer scratch = ByteBuffer.allocate(Long.BYTES);
+  /** The most that an operation takes beyond its key and value. */
+  private static final int FRAME_BYTES = 1 + 3 * Long.BYTES;
 
-  private Fingerprint() {}
+  /** Only ever cloned, which is far cheaper than finding a provider. */
+  private static final MessageDigest PRISTINE = sha256();
+
+  private final ByteBuffer text;
+
+  private Fingerprint(int bytes) {
+    text = ByteBuffer.allocate(bytes);
+  }
 
   static Bytes of(List<Op> ops) {
-    var fingerprint = new Fingerprint();
-    ops.forEach(op -> fingerprint.kindAndArguments(op).bytes(op.key()));
-    return Bytes.wrap(Arrays.copyOf(fingerprint.digest.digest(), BYTES));
+    int bytes = 0;
+    for (Op op : ops) {
+      bytes += FRAME_BYTES + op.bytes();
+    }
+    var fingerprint = new Fingerprint(bytes);
+    for (Op op : ops) {
+      fingerprint.kindAndArguments(op).bytes(op.key());
+    }
+    return Bytes.wrap(Arrays.copyOf(fingerprint.digest(), BYTES));
+  }
+
+  private byte[] digest() {
+    try {
+      var digest = (MessageDigest) PRISTINE.clone();
+      digest.update(text.array(), 0, text.position());
+      return digest.digest();
+    } catch (CloneNotSupportedException impossible) {
+      throw new AssertionError("the JDK's digests can be cloned", impossible);
+    }
   }
 
   private Fingerprint kindAndArguments(Op op) {
@@ -47,18 +70,18 @@ final class Fingerprint {
   }
 
   private Fingerprint kind(char letter) {
-    digest.update((byte) letter);
+    text.put((byte) letter);
     return this;
   }
 
   private Fingerprint number(long number) {
-    digest.update(scratch.putLong(0, number).array());
+    text.putLong(number);
     return this;
   }
 
   private Fingerprint bytes(Bytes bytes) {
     number(bytes.length());
-    digest.update(bytes.unwrap());
+    text.put(bytes.unwrap());
     return this;
   }
 

@@ -121,6 +121,7 @@ final class Gate {
   Pass offerAgain(Pass pass, Context context) {
     leave(pass);
     pass.looking = false;
+    pass.wary = false;
     return passShards(pass, context);
   }
 
@@ -199,9 +200,6 @@ final class Gate {
         refusals,
         pass -> {
           waitingSeats -= pass.seats;
-          if (door.adapts() && pass.ticks < settings.patienceTicks()) {
-            refusals.refused(pass.request.client());
-          }
           refuse(pass, turnstile == main ? "refused: overload" : "refused: slow shard", context);
         });
   }
@@ -227,7 +225,9 @@ final class Gate {
     if (pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
       expectCopies();
     }
-    pass.looking = pass.request.command() instanceof Command.RunOnce && copies.spend();
+    pass.wary = pass.request.command() instanceof Command.RunOnce && copies.spend();
+    // A client that is being refused would pay for a look with each try.
+    pass.looking = pass.wary && !refusals.isGreedy(pass.request.client());
     return passShards(pass, context);
   }
 

@@ -56,7 +56,7 @@ final class Jobs {
     Errand errand =
         pass.job != null ? pass.job.errand : Errand.of(pass.request.command(), settings);
     // What has waited for a shard may have been resent meanwhile.
-    if (pass.looking || pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
+    if (pass.wary || pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
       errand.expectTwin();
     }
     pass.job = new Job(pass, errand, attempts.age(context));

@@ -19,6 +19,9 @@ final class Pass {
   /** Where it still has a place. Null before it is let in, and after it has left. */
   List<Turnstile> places;
 
+  /** Whether it should look its id up before it claims it. */
+  boolean wary;
+
   /** Whether it is let in only to look its id up, and so needs no shard but that one. */
   boolean looking;
 

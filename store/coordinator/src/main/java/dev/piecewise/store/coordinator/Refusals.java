@@ -41,9 +41,11 @@ final class Refusals {
     return Math.clamp(refused / (2 * admitted + FADING), door.holdTicks(), LONGEST_HOLD_TICKS);
   }
 
-  void refused(Ref<?> client) {
-    refused++;
-    greedy.put(client, holdTicks() + door.periodTicks());
+  void refused(Ref<?> client, int requests) {
+    if (door.adapts()) {
+      refused += requests;
+      greedy.put(client, holdTicks() + door.periodTicks());
+    }
   }
 
   void admitted() {
@@ -51,6 +53,9 @@ final class Refusals {
   }
 
   void tick() {
+    if (greedy.isEmpty()) {
+      return;
+    }
     greedy.replaceAll((_, ticks) -> ticks - 1);
     greedy.values().removeIf(ticks -> ticks == 0);
     refused = greedy.isEmpty() ? 0 : refused - refused / FADING;

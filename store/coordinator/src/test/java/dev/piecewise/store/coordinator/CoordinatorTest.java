@@ -14,6 +14,7 @@ import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,16 @@ class CoordinatorTest {
     assertThat(Fingerprint.of(List.of(new Op.Set(Bytes.of("ab"), Bytes.of("c")))))
         .isNotEqualTo(Fingerprint.of(List.of(new Op.Set(Bytes.of("b"), Bytes.of("ca")))))
         .isNotEqualTo(Fingerprint.of(List.of(new Op.Append(Bytes.of("ab"), Bytes.of("c")))));
+  }
+
+  /** They are stored, so they must never change. The digest was made by another program. */
+  @Test
+  void aFingerprintIsTheStartOfTheDigestOfAFixedLayout() {
+    Bytes print =
+        Fingerprint.of(
+            List.of(new Op.Add(Bytes.of("a"), -1, 2), new Op.Set(Bytes.of("b"), Bytes.of("cd"))));
+    assertThat(HexFormat.of().formatHex(print.unwrap()))
+        .isEqualTo("bccc23e15685def66d800a90bd186966");
   }
 
   /** Answers the prepare that was sent at this index. */

@@ -34,7 +34,10 @@ final class Backlog {
 
   /** The calls to pass on now: those before the first request that is for the socket itself. */
   List<Call> takeCalls() {
-    var calls = new ArrayList<Call>();
+    if (withSocket.isEmpty()) {
+      return List.of();
+    }
+    var calls = new ArrayList<Call>(withSocket.size());
     while (!withSocket.isEmpty() && withSocket.getFirst().request() instanceof Call call) {
       calls.add(call);
       withConnection.add(withSocket.removeFirst());

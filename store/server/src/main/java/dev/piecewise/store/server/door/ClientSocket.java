@@ -12,6 +12,7 @@ import dev.piecewise.store.server.resp.RequestReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -201,15 +202,17 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void send(ByteBuf out) {
     int bytes = out.capacity();
-    unsentBytes += bytes;
-    channel
-        .writeAndFlush(out)
-        .addListener(
-            _ -> {
-              unsentBytes -= bytes;
-              reportMemory();
-            })
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    ChannelFuture written = channel.writeAndFlush(out);
+    if (!written.isSuccess()) {
+      unsentBytes += bytes;
+      written
+          .addListener(
+              _ -> {
+                unsentBytes -= bytes;
+                reportMemory();
+              })
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
     proceed();
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Cuts a client's bytes into requests, wherever the network happened to break them. It consumes all
- * that it is shown, so nobody has to keep a buffer for it, and it looks at each byte once.
+ * that it is shown, so nobody has to keep a buffer for it. It looks at no byte more than twice.
  */
 public final class RequestReader {
   public static final int MAX_WORD_BYTES = 1 << 20;
@@ -30,6 +30,7 @@ public final class RequestReader {
 
   private static final int NOT_A_LENGTH = Integer.MIN_VALUE;
 
+  private final SmallRequest small = new SmallRequest();
   private byte[] line = new byte[32];
   private int lineLength;
 
@@ -50,7 +51,7 @@ public final class RequestReader {
 
   /** The next whole request, or null once {@code in} is used up. */
   public Request next(ByteBuf in) {
-    Request request = null;
+    Request request = wordsLeft == 0 && lineLength == 0 ? small.read(in) : null;
     while (request == null && in.isReadable()) {
       request = wordBytesLeft > 0 ? readWord(in) : readLine(in);
     }

@@ -26,6 +26,20 @@ class RequestReaderTest {
     }
   }
 
+  /** A short request that is all there takes a path of its own. */
+  @Test
+  void aWholeRequestWithAnyByteChangedReadsAsItDoesByteByByte() {
+    for (int padding : List.of(0, 353, 354, 355)) {
+      String sound = "*3\r\n" + bulk("SET") + bulk("k1") + bulk("x".repeat(padding)) + "PING\r\n";
+      for (int at = 0; at < sound.length(); at++) {
+        for (char other : "*$-019x\r\n".toCharArray()) {
+          String changed = sound.substring(0, at) + other + sound.substring(at + 1);
+          assertThat(read(changed, changed.length())).isEqualTo(read(changed, 1));
+        }
+      }
+    }
+  }
+
   @Test
   void inlineWordsMayBeQuoted() {
     assertThat(read("SET \"a \\x41\\n\\\"\" 'b \\n\\'' \"\" c\"d e\"\r\n", 64))

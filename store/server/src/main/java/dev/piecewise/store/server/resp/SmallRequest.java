@@ -1,0 +1,63 @@
+package dev.piecewise.store.server.resp;
+
+import dev.piecewise.machine.Bytes;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads the usual request, which is short, well formed and all there, from one copy of the buffer.
+ * A buffer checks itself at each call, and {@link RequestReader} makes six for each word.
+ */
+final class SmallRequest {
+  private static final int MOST_BYTES = 384;
+  private static final int UNUSUAL = -1;
+
+  private final byte[] bytes = new byte[MOST_BYTES];
+  private int end;
+  private int position;
+
+  /** Null, with nothing consumed, if the next request is of any other kind. */
+  Request read(ByteBuf in) {
+    end = Math.min(in.readableBytes(), MOST_BYTES);
+    position = 0;
+    in.getBytes(in.readerIndex(), bytes, 0, end);
+    int count = length('*');
+    if (count <= 0) {
+      return null;
+    }
+    var words = new Bytes[count];
+    for (int index = 0; index < count; index++) {
+      int length = length('$');
+      int from = position;
+      position += length;
+      if (length == UNUSUAL || !skipLineEnd()) {
+        return null;
+      }
+      words[index] = Bytes.wrap(Arrays.copyOfRange(bytes, from, from + length));
+    }
+    in.skipBytes(position);
+    return new Request.Words(List.of(words));
+  }
+
+  private int length(char type) {
+    if (position == end || bytes[position++] != type) {
+      return UNUSUAL;
+    }
+    int first = position;
+    int number = 0;
+    while (position < end && number < MOST_BYTES && isDigit(bytes[position])) {
+      number = 10 * number + bytes[position++] - '0';
+    }
+    return position > first && number < MOST_BYTES && skipLineEnd() ? number : UNUSUAL;
+  }
+
+  private boolean skipLineEnd() {
+    position += 2;
+    return position <= end && bytes[position - 2] == '\r' && bytes[position - 1] == '\n';
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+}
