@@ -5,8 +5,7 @@ package dev.piecewise.store.coordinator;
  * answer of each round, which no one slow shard or hot key can delay.
  *
  * <p>A slow disk makes votes late too, but a narrower window would only starve it, since one sync
- * serves any number. So while votes are late a probe is timed, which passes the same threads and
- * links and no disk.
+ * serves any number. A {@link Sounding} tells the two apart.
  */
 final class Delays {
   private static final int UNKNOWN = -1;
@@ -22,10 +21,11 @@ final class Delays {
 
   private static final int PERIOD_MILLIS = 250;
 
+  final Sounding sounding = new Sounding();
+
   private final Settings.Door door;
   private int bestParts = UNKNOWN;
   private int usualParts;
-  private int probeParts;
 
   /** A delay that the narrowest window did not cure, with some to spare. */
   private int incurableMillis;
@@ -52,7 +52,7 @@ final class Delays {
 
   /** And one that takes longer than this has waited in a queue. */
   int targetMillis() {
-    int diskMillis = usualMillis() - PROBES_IN_A_VOTE * probeParts / PARTS;
+    int diskMillis = usualMillis() - PROBES_IN_A_VOTE * sounding.millis();
     return Math.max(
         incurableMillis,
         Math.clamp(2L * diskMillis, promptMillis(), promptMillis() + EXCUSED_MILLIS));
@@ -61,10 +61,6 @@ final class Delays {
   /** The same for one shard, where an answer may wait for keys. It is not to blame for the rest. */
   int shardTargetMillis() {
     return Math.max(3 * targetMillis() / 2, 2 * usualMillis());
-  }
-
-  void probed(int millis) {
-    probeParts += 2 * (millis - probeParts / PARTS);
   }
 
   /**
@@ -90,9 +86,10 @@ final class Delays {
    * Cutting into a queue costs no throughput. If it did, the delay is a link's or a neighbour's.
    */
   private void endPeriod() {
+    // Other coordinators keep a queue near the target. To put up with that would start a race.
     if (2 * narrowAnswers > answers
         && 3 * answers < 2 * mostAnswers
-        && usualMillis() > targetMillis()) {
+        && 2 * usualMillis() > 3 * targetMillis()) {
       incurableMillis = usualMillis() * 3 / 2;
     }
     mostAnswers = Math.max(answers, mostAnswers - mostAnswers / 32);

@@ -3,7 +3,6 @@ package dev.piecewise.store.coordinator;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
@@ -26,7 +25,6 @@ import java.util.TreeMap;
  */
 final class Gate {
   private static final int LONGEST_SAMPLE_MILLIS = 1_000;
-  private static final int PROBE_GAP_MILLIS = 10;
 
   private final Settings settings;
   private final Settings.Door door;
@@ -46,16 +44,6 @@ final class Gate {
   private final Voices voices = new Voices();
   private int seats;
   private int waitingSeats;
-
-  /** The latest, or null. */
-  private Probe probe;
-
-  private record Probe(int shard, long sentMillis, boolean answered) {
-    boolean isOver(long nowMillis) {
-      return Math.abs(nowMillis - sentMillis)
-          >= (answered ? PROBE_GAP_MILLIS : LONGEST_SAMPLE_MILLIS);
-    }
-  }
 
   Gate(Routes routes, Settings settings) {
     this.routes = routes;
@@ -119,6 +107,7 @@ final class Gate {
 
   /** The same for one that has looked, and found no twin. */
   Pass offerAgain(Pass pass, Context context) {
+    context.mark("looked before it queued");
     leave(pass);
     pass.looking = false;
     pass.wary = false;
@@ -134,11 +123,7 @@ final class Gate {
 
   /** A replica has said who leads. That ends a probe, and may have made its shard reachable. */
   void heardOf(int shard, Context context) {
-    if (probe != null && probe.shard() == shard && !probe.answered()) {
-      delays.probed(
-          Math.clamp(context.clockMillis() - probe.sentMillis(), 0, LONGEST_SAMPLE_MILLIS));
-      probe = new Probe(shard, probe.sentMillis(), true);
-    }
+    delays.sounding.heardOf(shard, context);
     if (crowded.containsKey(shard)) {
       stirred.add(crowded.get(shard));
     }
@@ -150,6 +135,19 @@ final class Gate {
       pass.places.forEach(this::giveBack);
       pass.places = null;
       seats -= pass.seats;
+    }
+  }
+
+  /** Frees its places at the shards, or a few that wait for one key would shut out all the rest. */
+  void overdue(Pass pass) {
+    if (pass.places != null) {
+      for (Turnstile shard : pass.places) {
+        if (shard != main) {
+          shard.window.answered(LONGEST_SAMPLE_MILLIS, 0);
+          giveBack(shard);
+        }
+      }
+      pass.places.removeIf(turnstile -> turnstile != main);
     }
   }
 
@@ -165,17 +163,17 @@ final class Gate {
     }
     long nowMillis = context.clockMillis();
     int millis = Math.clamp(nowMillis - askedAtMillis, 0, LONGEST_SAMPLE_MILLIS);
-    voices.heard(routes.of(slot).leaderNode());
+    Route route = routes.of(slot);
+    voices.heard(route.leaderNode());
     if (pass.places.remove(main)) {
       delays.heard(millis, logged, main.window.isNarrow(), nowMillis);
-      if (millis > delays.promptMillis() && (probe == null || probe.isOver(nowMillis))) {
-        probe = new Probe(routes.of(slot).shard(), nowMillis, false);
-        routes.of(slot).send(new Shard.Probe(context.self(Shard.CLIENT)), context);
+      if (millis > delays.promptMillis()) {
+        delays.sounding.beginIfDue(route, nowMillis, context);
       }
       main.window.answered(millis, delays.targetMillis());
       giveBack(main);
     }
-    Turnstile shard = turnstileOf(slot);
+    Turnstile shard = byShard.get(route.shard());
     if (pass.places.remove(shard)) {
       shard.window.answered(millis, delays.shardTargetMillis());
       giveBack(shard);

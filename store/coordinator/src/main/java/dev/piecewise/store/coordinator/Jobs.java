@@ -196,6 +196,8 @@ final class Jobs {
     if (job.errand.isWary()) {
       // It waits for its twin, which has places of its own.
       gate.leave(job.pass);
+    } else if (job.roundTicks >= settings.resendTicks() + 2 * gate.delayTicks()) {
+      gate.overdue(job.pass);
     }
     List<Round.Call> calls = job.round.unanswered();
     int periods = job.roundTicks / settings.resendTicks();

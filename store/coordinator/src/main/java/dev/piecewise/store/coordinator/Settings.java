@@ -50,7 +50,7 @@ public record Settings(
       int periodTicks,
       int growingPeriods,
       int holdTicks) {
-    static final Door PRODUCTION = new Door(8_192, 16, 4, 65_536, 64 << 20, 20, 10, 3, 2);
+    static final Door PRODUCTION = new Door(8_192, 16, 4, 65_536, 64 << 20, 25, 10, 3, 2);
 
     /** So many seats, and no queue. */
     public static Door fixed(int seats) {

@@ -31,6 +31,7 @@ final class Turnstile {
 
     int waitTicksBefore = -1;
     int lengthBefore;
+    int limitBefore;
     int periods;
     int growingPeriods;
     boolean overloaded;
@@ -47,7 +48,10 @@ final class Turnstile {
   }
 
   void add(Pass pass) {
-    trend = trend == null ? new Trend() : trend;
+    if (trend == null) {
+      trend = new Trend();
+      trend.limitBefore = window.limit();
+    }
     queue.add(pass);
   }
 
@@ -73,7 +77,10 @@ final class Turnstile {
     }
     if (trend.served > 0 && !trend.overloaded) {
       int waitTicks = trend.waitedTicks / trend.served;
-      int change = waitTicks > trend.waitTicksBefore && queue.size() > trend.lengthBefore ? 1 : -1;
+      // While the window widens quickly, there is capacity that it has not yet found.
+      boolean widens = 8 * window.limit() > 9 * trend.limitBefore;
+      boolean grows = waitTicks > trend.waitTicksBefore && queue.size() > trend.lengthBefore;
+      int change = !grows ? -1 : widens ? 0 : 1;
       trend.growingPeriods = Math.max(0, trend.growingPeriods + change);
       trend.overloaded =
           trend.growingPeriods >= settings.door().growingPeriods()
@@ -81,6 +88,7 @@ final class Turnstile {
       trend.waitTicksBefore = waitTicks;
     }
     trend.lengthBefore = queue.size();
+    trend.limitBefore = window.limit();
     trend.ticks = 0;
     trend.served = 0;
     trend.waitedTicks = 0;

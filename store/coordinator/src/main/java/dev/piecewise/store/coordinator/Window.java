@@ -31,6 +31,10 @@ final class Window {
     return 2 * limitParts < 3 * PARTS * least;
   }
 
+  int limit() {
+    return limitParts / PARTS;
+  }
+
   void take() {
     inUse++;
   }
@@ -42,7 +46,7 @@ final class Window {
   void answered(int millis, int targetMillis) {
     // A narrow window puts up with more delay than a wide one. With one target for all, whichever
     // coordinator saw a millisecond less would take the others' shares.
-    int doublings = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(limitParts / PARTS);
+    int doublings = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(limit());
     int bearable = 1 + targetMillis * Math.max(6, 16 - doublings) / 10;
     int step = Math.clamp(PARTS * (bearable - millis) / bearable, -PARTS / 2, PARTS / 2);
     if (step > 0 && 2 * PARTS * inUse < limitParts) {

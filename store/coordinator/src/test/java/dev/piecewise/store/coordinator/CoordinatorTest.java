@@ -149,6 +149,18 @@ class CoordinatorTest {
   }
 
   @Test
+  void requestsThatWaitForOneKeyDoNotShutItsShardForLong() {
+    for (int count = 0; count <= Rig.SETTINGS.door().firstForAShard(); count++) {
+      rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));
+    }
+    int before = rig.sent(Shard.Read.class).size();
+    rig.pass(30);
+    rig.tell(new Shard.Leader(0, 0, 0));
+    rig.pass(70);
+    assertThat(rig.sent(Shard.Read.class).stream().distinct()).hasSize(before + 1);
+  }
+
+  @Test
   void aReadThatIsTooLargeOnlyInSumIsDeclined() {
     var ops = new ArrayList<Op>(Collections.nCopies(5, new Op.Get(ON_FIRST)));
     ops.addAll(Collections.nCopies(5, new Op.Get(ON_SECOND)));

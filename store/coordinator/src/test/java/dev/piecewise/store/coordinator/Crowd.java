@@ -42,6 +42,9 @@ final class Crowd {
   /** Links and syncs, which take time but no capacity. */
   double latencyMillis = 3;
 
+  /** Added to votes, and not to probes. */
+  double syncMillis;
+
   private final ShardMap map =
       ShardMap.even(IntStream.range(0, SHARDS).mapToObj(List::of).toList());
   private final List<Rig> rigs =
@@ -149,7 +152,10 @@ final class Crowd {
       lockFreeAt[shard] = Math.max(lockFreeAt[shard], (double) nowMillis) + lockMillis[shard];
       double doneMillis = Math.max(work(shard, workMillis[shard]), lockFreeAt[shard]);
       var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), Result.DONE));
-      reply(rig, doneMillis, new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
+      reply(
+          rig,
+          doneMillis + syncMillis,
+          new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
     }
   }
 

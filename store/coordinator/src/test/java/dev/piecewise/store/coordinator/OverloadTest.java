@@ -127,6 +127,16 @@ class OverloadTest {
     assertThat(users.refused.size()).isZero();
   }
 
+  @Test
+  void aDiskThatTurnsSlowIsNoOverload() {
+    Stream users = running(0.8 * CAPACITY);
+    crowd.syncMillis = 60;
+    crowd.run(3);
+    assertThat(users.refused.size()).isZero();
+    crowd.run(1);
+    assertThat(percentile(users.served, 99)).isLessThan(80);
+  }
+
   private Stream running(double perSecond) {
     Stream stream = crowd.spreadFrom(0);
     stream.perSecond = perSecond;

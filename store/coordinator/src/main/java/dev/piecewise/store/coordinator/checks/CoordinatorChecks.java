@@ -155,6 +155,7 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .reachesMark("looked before it queued")
             .search(Search.deep(LOOSE, 1000, 400)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
