@@ -114,7 +114,7 @@ final class Decisions {
       seats--;
     }
     desk.telling.release(holder.ticket);
-    desk.locks.release(holder.ticket);
+    desk.locks.release(holder.ticket, commit);
     desk.admission.finish(holder.ticket);
   }
 

@@ -140,6 +140,17 @@ final class Lock {
     creditsAreDue &= mode == Need.Mode.READ;
   }
 
+  /**
+   * A drain ends only if its debits commit. They may be waiting elsewhere for the attempts whose
+   * credits are withheld here; then they are wounded, come back, and go first again for ever.
+   */
+  void noteAbort() {
+    creditsAreDue |=
+        !waiters.isEmpty()
+            && waiters.getFirst().need().isCredit()
+            && waiters.getFirst().ticket().isOverdue();
+  }
+
   void release(Party party) {
     holders.remove(party);
     heldDelta -= party.need().delta();

@@ -94,10 +94,13 @@ final class Locks {
     }
   }
 
-  void release(Ticket ticket) {
+  void release(Ticket ticket, boolean committed) {
     for (Need need : ticket.needs) {
       Lock lock = lockOf(need);
       lock.release(new Lock.Party(ticket, need));
+      if (!committed) {
+        lock.noteAbort();
+      }
       stir(need.row(), lock);
     }
   }

@@ -2,8 +2,14 @@ package dev.piecewise.store.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,6 +49,22 @@ class HotKeysTest {
     ledger.offer(3_000, ledger.onHottest(key -> new Op.Add(key, 1)));
     ledger.store.simulation.runFor(Duration.ofSeconds(2));
     assertThat(ledger.waitMillis(1)).isLessThan(50);
+  }
+
+  /** Each debit can be paid, but not all. None can commit before the credit's attempt has. */
+  @Test
+  void debitsThatWaitForACreditsAttemptDoNotWithholdItForEver() {
+    SimulatedStore store = ledger.store;
+    List<Bytes> pair = ledger.pairOnTwoShards();
+    store.run(new Op.Set(pair.getFirst(), Decimal.format(100)));
+    Part exclusive = Part.of(new Op.Increment(pair.getLast(), 1));
+    var votes = new ArrayList<Vote>();
+    store.transact(List.of(Part.of(new Op.Add(pair.getFirst(), 1)), exclusive), votes::addAll);
+    for (int debit = 0; debit < 30; debit++) {
+      store.transact(List.of(Part.of(new Op.Add(pair.getFirst(), -60, 0)), exclusive), _ -> {});
+    }
+    store.simulation.runFor(Duration.ofMillis(100));
+    assertThat(votes).hasSize(2).allMatch(Vote.Yes.class::isInstance);
   }
 
   @Test
