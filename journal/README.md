@@ -9,7 +9,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Finding bugs fast | [The search](search.md) · [One explanation](one-explanation.md) · [Stalls](stalls.md) · [Proving the planted bugs](catalogue.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) |
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) |
-| Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Its checks](replication-checks.md) |
+| Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Hot keys](hot-keys.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Large values](large-values.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Vouching for a disk](vouching.md) · [Its bugs](bugs-placement.md) |

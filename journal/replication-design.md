@@ -31,7 +31,7 @@ are not in the log: the leader streams to them until they keep up, and a new lea
 
 ## Messages
 
-- An entry costs one message to each follower and one answer, at most; proposals that wait together share them. The commit index
+- An entry costs one message to each follower and one answer, at most ([and mostly to just one](understudy.md)); proposals that wait together share them. The commit index
   rides on the next append or heartbeat, so an idle follower applies up to 500 ms late. Followers serve nothing, so nobody waits.
 - The client's id to confirm is itself the round that followers echo. An append with a new round is answered at once, so a read
   does not wait for a sync.

@@ -210,6 +210,7 @@ final class Gate {
     Route route = routes.ofShard(turnstile.key);
     return route == null
         || route.isDown()
+        || routes.isCutOff()
         || (route.isOpen() && seats < door.seats() && turnstile.window.hasRoom());
   }
 

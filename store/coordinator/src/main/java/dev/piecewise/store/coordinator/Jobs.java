@@ -74,7 +74,14 @@ final class Jobs {
     List<Round.Call> calls = round.unanswered();
     for (Round.Call call : calls) {
       Route route = routes.of(call.slot());
-      if (route.isDown() || (!route.isOpen() && parkedSeats >= settings.door().seats())) {
+      boolean hopeless = routes.isCutOff() && !job.pass.request.patient();
+      if (hopeless) {
+        // If this shard can be reached after all, its answer ends the refusals.
+        routes.noteSilence(call.slot(), context);
+      }
+      if (hopeless
+          || route.isDown()
+          || (!route.isOpen() && parkedSeats >= settings.door().seats())) {
         context.mark("refused: shard is down");
         giveUp(job, false, context);
         return;
@@ -98,6 +105,7 @@ final class Jobs {
     if (job == null || !job.round.attempt().equals(attempt)) {
       return;
     }
+    routes.heard();
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
       tellGate(job, voted, context);

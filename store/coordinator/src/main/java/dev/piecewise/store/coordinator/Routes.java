@@ -19,6 +19,9 @@ final class Routes {
 
   private ShardMap map;
 
+  /** For how long leaders have been sought without a word from anyone else. */
+  private int deafTicks;
+
   Routes(ShardMap map, Settings settings) {
     this.settings = settings;
     adopt(map);
@@ -70,9 +73,21 @@ final class Routes {
     if (route == null) {
       return false;
     }
+    if (hint.node() != context.self().node() || hint.leader() == hint.node()) {
+      heard();
+    }
     boolean resend = route.hear(hint, context);
     watch(route);
     return resend;
+  }
+
+  void heard() {
+    deafTicks = 0;
+  }
+
+  /** Whether most shards are sought in vain. The others are then unlikely to be in reach. */
+  boolean isCutOff() {
+    return deafTicks > settings.downTicks() && 2 * troubled.size() > byShard.size();
   }
 
   boolean needTicks() {
@@ -82,6 +97,7 @@ final class Routes {
   void tick(Context context) {
     troubled.forEach(shard -> byShard.get(shard).tick(context));
     troubled.removeIf(shard -> !byShard.get(shard).needsTicks());
+    deafTicks = troubled.isEmpty() ? 0 : Math.min(deafTicks, settings.downTicks()) + 1;
   }
 
   SortedMap<Integer, Integer> leaders() {
