@@ -41,6 +41,9 @@ public final class ViewCommand implements Callable<Integer> {
     }
     try {
       Check check = ReplayCommand.checkOf(TraceFile.read(file));
+      if (check.library().isPresent()) {
+        throw new Exit(Exit.BAD_INPUT, "a library's run has no machines to draw: use replay.");
+      }
       String name = file.getFileName().toString().replaceFirst("(\\.trace)?$", ".html");
       Path page = out == null ? Folders.home().resolve("pages").resolve(name) : out;
       Page.write(page, Film.of(check, file), "trace", "diagram", "states");
