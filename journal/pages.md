@@ -12,7 +12,10 @@
   A message that never arrives is a stub: drawn in full, those lost in a crash crossed the whole page.
 - **The plan is two columns,** code and models, so it needs no layout engine.
 
-The longest committed trace makes a page of 570 KB. Drawing the committed traces showed that `shared-attempt-name.trace` leaves today's code at its first step, and can take
-only two of its four: it guards nothing any more.
+The longest committed trace makes a page of 570 KB.
+
+**Drawing the committed traces showed that three of the seven have gone stale.** They leave today's code within four steps, and most or half of their steps
+are no longer possible: `shared-attempt-name` (2 of 4), `credits-withhold-each-other` (38 of 50) and `deposed-leader-commits-its-decline` (42 of 56).
+They pass, but probably guard nothing, and should be recorded again.
 
 Not drawn: monitors' states, pending timers, recordings of live clusters, and runs of foreign libraries.
