@@ -25,8 +25,11 @@ final class Turnstile {
 
   private static final class Trend {
     int ticks;
-    int served;
-    int waitedTicks;
+    boolean served;
+
+    /** The longest of those that were served. */
+    int waitTicks;
+
     boolean stood;
 
     int waitTicksBefore = -1;
@@ -57,8 +60,8 @@ final class Turnstile {
 
   Pass next(Refusals refusals) {
     Pass pass = queue.next(refusals);
-    trend.served++;
-    trend.waitedTicks += pass.ticks;
+    trend.served = true;
+    trend.waitTicks = Math.max(trend.waitTicks, pass.ticks);
     return pass;
   }
 
@@ -75,23 +78,22 @@ final class Turnstile {
       trend = null;
       return;
     }
-    if (trend.served > 0 && !trend.overloaded) {
-      int waitTicks = trend.waitedTicks / trend.served;
+    if (trend.served && !trend.overloaded) {
       // While the window widens quickly, there is capacity that it has not yet found.
       boolean widens = 8 * window.limit() > 9 * trend.limitBefore;
-      boolean grows = waitTicks > trend.waitTicksBefore && queue.size() > trend.lengthBefore;
+      boolean grows = trend.waitTicks > trend.waitTicksBefore && queue.size() > trend.lengthBefore;
       int change = !grows ? -1 : widens ? 0 : 1;
       trend.growingPeriods = Math.max(0, trend.growingPeriods + change);
       trend.overloaded =
           trend.growingPeriods >= settings.door().growingPeriods()
               || ++trend.periods == LONGEST_DRAIN_PERIODS;
-      trend.waitTicksBefore = waitTicks;
+      trend.waitTicksBefore = trend.waitTicks;
     }
     trend.lengthBefore = queue.size();
     trend.limitBefore = window.limit();
     trend.ticks = 0;
-    trend.served = 0;
-    trend.waitedTicks = 0;
+    trend.served = false;
+    trend.waitTicks = 0;
     trend.stood = false;
   }
 }
