@@ -42,7 +42,7 @@ The steps were not timed one by one on a quiet machine; [speed.md](speed.md) has
 ## The price
 
 A read that misses the page cache now holds up its whole event loop, where it held up only a storage thread. That is right while the hot data fits in memory, and has not been
-measured where it does not. The runtime still offers storage threads, which the store no longer uses; the old design is the parent of 11af734. Copies go in chunks of 128 KiB instead of 512, since cutting one holds up the loop too.
+measured where it does not. The runtime has since lost its storage threads; the old design is the parent of 11af734. Copies go in chunks of 128 KiB instead of 512, since cutting one holds up the loop too.
 
 ## The compiler
 

@@ -18,7 +18,7 @@ have made every slow clock an `INDOUBT`.
 **Forgetting reads no clock.** Every 30 s a shard seals the stamps that it had seen 30 s earlier, and asks all the others to.
 When all have nothing undecided below a seal, the votes there go in one range deletion. Asking everyone is simple and stays
 right when slots move. The price: about 9,000 messages a second among 256 busy shards (calculated), and one shard without a
-majority keeps every shard's votes on disk until it is back. Tracking each shard's real fellows would lift that.
+majority keeps every shard's votes on disk until it is back. Tracking each shard's real fellows would lift that. (One shard now asks for all: [forgetting.md](forgetting.md).)
 
 **Ids and deleted keys age in generations**, counted by a timer that each leader restarts, so retention can only run long.
 A watch on an absent key was the hard case. A floor that rises when deletions are forgotten would touch every watcher of an

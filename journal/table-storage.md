@@ -26,4 +26,4 @@ asks up to eight filters. It has not been measured at 100 million keys.
 **Memory.** Indexes and filters are partitioned and charged to the block cache, so native memory is that cache (256 MiB) and three memtables (64 MiB each), however
 many rows there are. The filters' partitions cost about a third of a read.
 
-**Since then** the buffer has become an array of bytes that a background thread spills, and filters have left the cache: see [one-core.md](one-core.md).
+**Since then** the buffer has become an array of bytes that a background thread spills, and filters have left the cache: see [one-core.md](one-core.md). And then most of this was replaced: see [write-back.md](write-back.md).
