@@ -33,17 +33,17 @@ that one check's model depends on, and that looked like 699 finds.
 | Change | Why | Finds without, and with |
 |---|---|---|
 | **Old answers when a machine asks again** (`DejaVu`) | A stale reply harms only while its target waits for one. An echo at a random moment seldom meets that | `vote-for-an-earlier-start`, never found before: 0 in a third of the runs, 17 in the rest. Two more of its kind: 9 against 18 and 25 |
-| Four times the duplicates; the checks now have two to three times | They ran out early | Three such bugs: 8, 7 and 16, against 31, 20 and 31 |
+| Four times the duplicates; the checks now have two to three times | They ran out early | The three that gained most: 8, 7 and 16, against 31, 20 and 31. All 24: 0.94 and 1.06 |
 | **Timers wait for messages** once faults stop | One step in fifty fired a timer early, so a walk of 10,000 came to a false timeout, and its election cured the stall. One cure in eight walks cleared the run | `new-suspect-gets-no-entry` and `window-is-never-freed`: none in 290 s of CPU each, though the first stalled many walks. Now seconds |
 | **A crash at rest** | Other work brings about a recovery that would never begin by itself | `restarted-follower-keeps-its-place`: 0 and 4 |
-| No class for each field that reflection reads (a JVM flag) | The compilers took a fifth of a short search | Steps in 14 s on one machine: 2.7 and 5.1 million. In 30 s on two: 10.7 and 13.6 |
+| No class for each field that reflection reads (a JVM flag) | The compilers took a sixth of a short search | Steps in 14 s on one machine: 2.7 and 5.1 million. In 30 s on two: 10.7 and 13.6 |
 
-Giving the last answers of the previous bout, in place of any, lost: 6 finds against 11. Ten other sets of JVM flags gained nothing that
+Giving the last answers of the previous bout, in place of any, lost: 6 finds against 11. A dozen other sets of JVM flags gained nothing that
 showed. The first compiler alone was as good for 8 s, and half as good for 30. The profile is now flat.
 
 Three changes have no figure. A check whose runs are long gets up to three shares of the time. A search for starts that fails gets four timers,
 since one patch left the founding to a heartbeat, and half of replication's checks then never began. And a stall is judged by three walks, not eight.
-Every progress check of the store states its patience, so a livelock with a rising counter is a violation there; without one it stays undecided.
+The components' progress checks state their patience, so a livelock with a rising counter is a violation there; without one it stays undecided.
 
 **One scenario came after a miss**, so its find is worth little. `deposed-leader-answers-reads` went unseen for a minute, because the participant's
 driver sends nearly all requests before any answer. `participant.refines-shard.in-turn` sends one at a time, and made 4 of 10 finds. Two variants with richer workloads made none.
