@@ -52,7 +52,8 @@ final class DeepSearch {
 
   /** Makes some runs, in campaigns of a given length. */
   void run(long runs, long each) {
-    long seed = Features.mix(session.options.seed(), session.searches++);
+    // Mixed first by itself, or seed 2's second search would be seed 3's first.
+    long seed = Features.mix(Features.mix(0, session.options.seed()), session.searches++);
     var nextCampaign = new AtomicLong();
     session.crew.together(
         session.options.threads(),
