@@ -132,12 +132,13 @@ final class Lock {
     holders.add(party);
     mode = party.need().modeOn(key.number());
     generation = key.generation();
-    creditsAreDue |= mode == Need.Mode.READ;
+    // A decline holds the row to read, or to write if its number is too extreme for escrow.
+    creditsAreDue |= mode != Need.Mode.ADD;
   }
 
   /** Notes that the whole queue has been offered the row. */
   void endTurn() {
-    creditsAreDue &= mode == Need.Mode.READ;
+    creditsAreDue &= mode != Need.Mode.ADD;
   }
 
   /**

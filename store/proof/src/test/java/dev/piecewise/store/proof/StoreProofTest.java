@@ -28,6 +28,11 @@ class StoreProofTest {
     return CheckTests.of(new StoreProof()).filter(test -> !test.getDisplayName().equals(HUGE));
   }
 
+  @TestFactory
+  Stream<DynamicTest> oldBugsStayFixed() {
+    return CheckTests.staysFixed(new StoreProof(), Path.of("traces"));
+  }
+
   /** Its declared run takes over a minute. */
   @Test
   void theLargestControlGetsGoing() {
