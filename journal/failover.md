@@ -64,4 +64,5 @@ So a real kill costs four times what virtual time says, and the restarted proces
 takes to close its sockets, nor failover's own code being cold, is in the simulation.
 
 **What remains.** When a paused or cut-off node comes back, about 100 ms of its share of requests still wait 100 ms, which can put that second's p99 over the limit.
+The rehearsal adds 4 s to the outage when every node restarts. In one audit with all kinds of fault, which passed, a plain kill beside moves and splits cost 3.6 s, and I did not find out why.
 A follower that was away for longer than its leader's log is kept needs a copy, which is not paced in this way.

@@ -24,6 +24,9 @@ Counted in [virtual time](failover.md), for each transfer at 40,000 a second:
 
 Both columns already lack the row for the last index, which recovery now finds by search, and the follower's timer for each append, since heartbeats set it anyway. The old design is the parent of 190b627.
 
+Three mistakes were planted, and each was found within 20 s on three busy threads: a search for the log's end that stops one short, a last read that nobody is asked to confirm, and a
+follower in catch-up that is never sent a next burst.
+
 **On real processes I could not show a gain.** Side by side on saturated cores, old and new used 784 and 783 µs for a commit, and then 811 and 875 under a profiler; the new one's waits were worse in the first pair
 and a little better in the second. Both were seconds behind, and a backlog batches everything anyway. On a quiet machine, at 24,000 transfers a second in steps of 8 s, it made no difference to the CPU that
 showed through the noise: 827 to 902 µs without, 860 to 893 with. The p99 was 53, 326, 141 and 217 ms without, and 72 and 62 with. So it stays for the counts and for that hint, not for a measured saving.
