@@ -1,16 +1,18 @@
 package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.contracts.store.Store;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Hands a transaction with an id to the coordinator beside one of its shards' leaders. That shard's
+ * Hands a transaction with an id to the coordinator beside the leader of its hottest shard. That shard's
  * messages then stay within a node, and all copies of an id meet in one place.
  *
  * <p>The link may repeat a request, so no refusal can say that it never will take effect.
@@ -19,6 +21,7 @@ final class Relay {
   private final Routes routes;
   private final Settings settings;
   private final Map<Long, Handed> handed = new LinkedHashMap<>();
+  private final Map<Integer, Long> uses = new HashMap<>();
   private long lastTag;
 
   private static final class Handed {
@@ -73,7 +76,16 @@ final class Relay {
   }
 
   private Route homeOf(RunOnce once) {
-    return routes.of(Slots.of(once.id()));
+    Route hottest = routes.of(Slots.of(once.id()));
+    uses.merge(hottest.shard(), 1L, Long::sum);
+    for (Op op : once.ops()) {
+      Route route = routes.of(Slots.of(op.key()));
+      // Only a clear lead counts, so that all coordinators choose alike.
+      if (uses.merge(route.shard(), 1L, Long::sum) > 3 * uses.get(hottest.shard()) / 2) {
+        hottest = route;
+      }
+    }
+    return hottest;
   }
 
   private static void send(int node, long tag, Store.Request request, Context context) {
