@@ -14,7 +14,7 @@ import java.util.SortedMap;
 public final class Coordinator implements Machine<Object> {
   /** All that it serves, with the main one first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER, Store.CLIENT);
+      List.of(Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER);
 
   private enum Reminder {
     TICK
@@ -25,14 +25,12 @@ public final class Coordinator implements Machine<Object> {
   private final Attempts attempts = new Attempts();
   private final Gate gate;
   private final Jobs jobs;
-  private final Relay relay;
   private boolean ticking;
 
   public Coordinator(ShardMap map, Settings settings) {
     this.settings = settings;
     this.routes = new Routes(map, settings);
     this.gate = new Gate(routes, settings);
-    this.relay = new Relay(routes, settings);
     this.jobs = new Jobs(routes, attempts, gate, settings);
   }
 
@@ -63,7 +61,6 @@ public final class Coordinator implements Machine<Object> {
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Shard.Reply reply -> hear(reply, context);
-      case Store.Reply reply -> relay.hear(reply, context);
       case ShardMap map -> adopt(routes.map().with(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);
     }
@@ -76,12 +73,11 @@ public final class Coordinator implements Machine<Object> {
     routes.tick(context);
     jobs.tick(context);
     gate.tick(context);
-    relay.tick(context);
     moveOn(context);
   }
 
   private void offer(Store.Request request, Context context) {
-    Pass pass = relay.handOver(request, context) ? null : gate.offer(request, context);
+    Pass pass = gate.offer(request, context);
     if (pass != null) {
       jobs.admit(pass, context);
     }
@@ -121,7 +117,7 @@ public final class Coordinator implements Machine<Object> {
     for (Pass pass = gate.next(context); pass != null; pass = gate.next(context)) {
       jobs.admit(pass, context);
     }
-    boolean busy = jobs.size() > 0 || gate.needsTicks() || routes.needTicks() || relay.needsTicks();
+    boolean busy = jobs.size() > 0 || gate.needsTicks() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());
     } else if (ticking && !busy) {

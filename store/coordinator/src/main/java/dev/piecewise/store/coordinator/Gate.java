@@ -42,7 +42,6 @@ final class Gate {
   private final Refusals refusals;
   private final Copies copies = new Copies();
   private final Voices voices = new Voices();
-  private final Map<Command, Pass> open = new HashMap<>();
   private int seats;
   private int waitingSeats;
 
@@ -80,14 +79,6 @@ final class Gate {
   /** Returns a pass if the request may begin now. If not, it may yet come from {@link #next}. */
   Pass offer(Store.Request request, Context context) {
     var pass = new Pass(request);
-    if (door.adapts() && request.command() instanceof Command.RunOnce once) {
-      Pass twin = open.putIfAbsent(once, pass);
-      if (twin != null) {
-        context.mark("joined its twin");
-        twin.copies.add(request);
-        return null;
-      }
-    }
     if (main.queue.isEmpty() && hasRoom(main)) {
       return passMain(pass, context);
     }
@@ -308,12 +299,6 @@ final class Gate {
 
   private void refuse(Pass pass, String why, Context context) {
     context.mark(why);
-    reply(pass, new Answer.TryAgain(), context);
-  }
-
-  void reply(Pass pass, Answer answer, Context context) {
-    open.remove(pass.request.command());
-    context.send(pass.request.client(), new Store.Reply(pass.request.tag(), answer));
-    pass.copies.forEach(copy -> context.send(copy.client(), new Store.Reply(copy.tag(), answer)));
+    context.send(pass.request.client(), new Store.Reply(pass.request.tag(), new Answer.TryAgain()));
   }
 }

@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -330,6 +331,6 @@ final class Jobs {
   private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
     gate.leave(job.pass);
-    gate.reply(job.pass, answer, context);
+    context.send(job.pass.request.client(), new Store.Reply(job.pass.request.tag(), answer));
   }
 }

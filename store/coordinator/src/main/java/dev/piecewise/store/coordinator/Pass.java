@@ -3,7 +3,6 @@ package dev.piecewise.store.coordinator;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A request's dealings with the {@link Gate}: what it weighs, and where it has its seats. */
@@ -25,9 +24,6 @@ final class Pass {
 
   /** Whether it is let in only to look its id up, and so needs no shard but that one. */
   boolean looking;
-
-  /** Copies of the request, which get its answer. */
-  final List<Store.Request> copies = new ArrayList<>();
 
   /** Null until it is first let in. */
   Job job;
