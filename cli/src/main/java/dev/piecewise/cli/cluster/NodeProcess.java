@@ -81,22 +81,24 @@ record NodeProcess(ClusterFolder folder, int id) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ActiveProcessorCount=" + processors,
-                "-Xms512m",
+                // A page's first use is slow, and would otherwise fall within a collection.
+                processors > 1 ? "-Xms1g" : "-Xms512m",
+                "-XX:+AlwaysPreTouch",
                 "-Xmx2g",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+UseCompactObjectHeaders",
-                // The compiler must not bet that a branch is never taken. It would lose at the
-                // first
-                // fault, and recompile for seconds just when the node has a backlog.
+                // The compiler must not bet that a branch is never taken. It would lose at
+                // the first fault, and recompile for seconds just when it has a backlog.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1200",
                 "-XX:FreqInlineSize=150",
-                // Its barriers are the cheapest, and its young pauses the shortest.
-                "-XX:+UseParallelGC",
+                "-XX:+UseG1GC",
                 // What outlives one collection here lives for many seconds, so copy it once.
                 "-XX:MaxTenuringThreshold=1",
-                "-Xmn128m"));
+                "-XX:MaxNewSize=128m",
+                "-XX:GCTimeRatio=4",
+                "-XX:MaxGCPauseMillis=10"));
     String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
     if (!extra.isEmpty()) {
       options.addAll(List.of(extra.split("\\s+")));
