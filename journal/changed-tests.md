@@ -5,7 +5,7 @@ models and the audit's judgements, and the later edits to those that were new. T
 
 ## Looser, and put back
 
-None of these hid a bug: the system passed each as soon as it was restored.
+But for the last, none of these hid a bug: the system passed each as soon as it was restored.
 
 | What was lost | Now |
 |---|---|
@@ -16,6 +16,7 @@ None of these hid a bug: the system passed each as soon as it was restored.
 | `PromisesTest` went from three nodes to four. A disk that is lost at the worst moment then hits a shard or two, not all six | The old shape and its twelve faults run too. That took 129 s |
 | The audit stopped asking anything of an unavailable shard, though only a split can be planned wrongly from an old map | Moves are asked for again |
 | `two-lost-logs` was narrowed to quiet moments | The first form is `two-lost-logs-at-any-time`. It held in 78,000 runs, and today's search finds `two-lost-logs-elect` with it in 2 s. It runs on request, since it demands more than is promised. The manual, which promised too much, now names the misses |
+| `OverloadTest` was loosened after it failed, before its first commit. "No refusals" became under 1% and under 5%, a case at 100,000 a second was dropped, and a stall was cut from 500 to 300 ms | All four are back. This one did hide faults, and it took [a new gate](draining.md) to pass |
 
 ## As strict, or stricter
 
@@ -40,5 +41,3 @@ None of these hid a bug: the system passed each as soon as it was restored.
 - Three new things were dropped: the refinement of a split while ids expire, which did not finish; placement's search from *after two moves*;
   and a fault that caught nothing. Several new checks had their runs cut, `store.resharding` from 40 to 12.
 - The audit takes `-EXPIRED` and `-ERR UNTIL` on trust whenever a transfer has a deadline and no outcome yet. It does not know the nodes' clocks.
-- `OverloadTest` was loosened by its author after it failed, before its first commit, so the history does not show it. "No refusals" became under 1% and under 5%, a case at 100,000 a second
-  was dropped, and a stall was cut from 500 to 300 ms because 500 caused refusals. The gate should be fixed and those put back.

@@ -1,5 +1,7 @@
 # Overload: a gate in each coordinator
 
+This is the first gate, as of 2d27481. Its windows and its rule for refusing have been [replaced](draining.md); seats, patience and turns remain.
+
 **Problem.** Nothing was refused until queues held seconds of work, and by then clients and coordinators were resending all of it
 ([backlogs.md](backlogs.md)). We want the excess refused before any shard works on it, yet nothing refused in a burst or an election,
 no shard shutting out the others, and loaders slowed instead of refused.

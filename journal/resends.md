@@ -19,7 +19,7 @@ until the [gate](overload.md) refused the excess.
 ## Not built
 
 Sending every id to one coordinator, at the leader of the id's slot, would join copies in memory for almost nothing. But a forwarded request can no longer be refused with `TRYAGAIN`, and one that
-is delayed beyond the retention time could run twice unless it carried a stamp. It is the next thing to try: a copy still costs a sixth of a transfer at best, by estimate, and a whole one at worst.
+is delayed beyond the retention time could run twice unless it carried a stamp. It was [built later, and lost](gathering.md). A copy still costs a sixth of a transfer at best, by estimate, and a whole one at worst.
 
 ## Hot keys multiply the round
 

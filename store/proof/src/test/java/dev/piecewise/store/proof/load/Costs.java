@@ -6,8 +6,8 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.server.connection.Line;
 
 /**
- * Microseconds of processor time for each kind of input. They are estimates, scaled so that a
- * transfer comes to what it was measured at with full batches: about 450.
+ * Microseconds of processor time for each kind of input. They are estimates. A transfer comes to
+ * about 370, near what was measured with full batches.
  */
 final class Costs {
   static final double END_OF_A_LINK = 2;
