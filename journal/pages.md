@@ -16,6 +16,8 @@ The longest committed trace makes a page of 570 KB.
 
 **Drawing the committed traces showed that three of the seven have gone stale.** They leave today's code within four steps, and most or half of their steps
 are no longer possible: `shared-attempt-name` (2 of 4), `credits-withhold-each-other` (38 of 50) and `deposed-leader-commits-its-decline` (42 of 56).
-They pass, but probably guard nothing, and should be recorded again.
+They passed, but guarded nothing. Replaying with the bug put back then showed two more: `handover-to-an-empty-disk` and `change-without-a-quorum`.
+All five were recorded again, by planting each bug and running the check that first found it; each now recurs with its bug, and not without.
+Nothing yet fails when a trace goes stale.
 
 Not drawn: monitors' states, pending timers, recordings of live clusters, and runs of foreign libraries.
