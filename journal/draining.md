@@ -25,6 +25,8 @@ At the first try, a leader lost for 150 ms at 46% load ended in collapse. Its ho
 - **Refusals are paced:** 20 ms, or 5 ms for each refusal per admitted request if that is more.
 - A node that answers for any shard is not chased for 400 ms, and a search asks twice and then every 100 ms.
 
+The `crowded` checks run all this with tiny windows. They caught two planted mistakes: places kept after a look (in 69 runs), and a look taken for a commit (in 3,566).
+
 ## In virtual time
 
 One seed; rounds of 7 ms; processors half as quick as real ones, at half the rate. The load is given for the busiest thread; the mean is a third less.
@@ -74,7 +76,8 @@ Joining copies at one coordinator was built, and [lost](gathering.md).
 ## What the front costs
 
 A profile under refusals gave 24 µs to reading RESP for each request that was served, and 4 to its fingerprint. A short request is now read from one copy of the buffer, the digest is cloned and fed once,
-and a write that succeeds at once gets no listeners. **The gain was not measured**, since no quiet cores were to be had, so the aim of 40 µs a transfer is not shown either.
+and a write that succeeds at once gets no listeners. In a warm loop, reading, parsing and fingerprinting a transfer fell from 1.6 µs and 2,200 bytes to 1.0 µs and 2,080 (three rounds each).
+That matters for refusals, and little otherwise. **The gain on a cluster was not measured**, for want of quiet cores, so the aim of 40 µs a transfer is not shown.
 
 ## Left open
 
