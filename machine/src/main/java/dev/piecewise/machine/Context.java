@@ -58,15 +58,6 @@ public interface Context {
    */
   void soon(Object reminder);
 
-  /**
-   * Like {@link #soon}, but a busy runtime keeps one machine's reminders a few milliseconds apart.
-   * It suits a batch that costs much the same whatever its size. A check tries every order of
-   * either, so to it they are the same.
-   */
-  default void linger(Object reminder) {
-    soon(reminder);
-  }
-
   /** Cancels a timer, suspicion or {@link #soon}. A cancelled reminder never arrives. */
   void cancel(Object reminder);
 

@@ -37,7 +37,6 @@ final class Cell implements Context {
   private Disk disk;
   private Long incarnation;
   private boolean stopping;
-  private long lingeredUntilNanos = System.nanoTime();
 
   Cell(Ref<?> address, Binding binding, Lane lane, Services services) {
     this.address = address;
@@ -177,11 +176,6 @@ final class Cell implements Context {
   @Override
   public void soon(Object reminder) {
     lane.soon(arm(reminder));
-  }
-
-  @Override
-  public void linger(Object reminder) {
-    lingeredUntilNanos = lane.linger(arm(reminder), lingeredUntilNanos);
   }
 
   @Override

@@ -3,9 +3,7 @@ package dev.piecewise.runtime;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Outbox;
-import dev.piecewise.runtime.net.Pace;
 import io.netty.channel.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,11 +29,6 @@ final class Lane {
 
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  // Of each second, the time spent in turns.
-  private static final long QUIET_NANOS = 200_000_000;
-  private static final long BUSY_NANOS = 600_000_000;
-  private static final Duration LONGEST_LINGER = Duration.ofMillis(4);
-
   final EventLoop executor;
 
   private final Services services;
@@ -43,7 +36,6 @@ final class Lane {
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
   private final Stages stages = new Stages(ready);
-  private final Pace lingering = new Pace(QUIET_NANOS, BUSY_NANOS, LONGEST_LINGER);
   private final Timers timers = new Timers();
   private final Suspicions suspicions;
   private final List<Envelope> sent = new ArrayList<>();
@@ -103,19 +95,6 @@ final class Lane {
     soon.add(reminder);
   }
 
-  /** Reminds a period after the machine's last such reminder at the earliest, and returns when. */
-  long linger(Reminder reminder, long lastNanos) {
-    long now = System.nanoTime();
-    long delayNanos = Math.min(lastNanos - now, 0) + lingering.periodNanos();
-    if (delayNanos <= 0) {
-      soon(reminder);
-      return now;
-    }
-    reminder.lingers = true;
-    setTimer(reminder, delayNanos);
-    return now + delayNanos;
-  }
-
   /** One sync of the shared log, at the end of the turn, serves all who ask during it. */
   void syncSharedLog(Input.Synced synced) {
     afterSync.add(synced);
@@ -159,8 +138,6 @@ final class Lane {
       outbox.flush();
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
-      long endNanos = System.nanoTime();
-      lingering.add(endNanos - startNanos, endNanos);
       if (!ready.isEmpty() || !inbox.isEmpty()) {
         // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
         // that they add, before it looks at its sockets again.
@@ -276,11 +253,7 @@ final class Lane {
         timer != null && timer.deadlineNanos - now <= 0;
         timer = timers.earliest()) {
       timers.remove(timer);
-      if (timer.lingers) {
-        soon.add(timer);
-      } else {
-        stages.add(timer);
-      }
+      stages.add(timer);
     }
   }
 

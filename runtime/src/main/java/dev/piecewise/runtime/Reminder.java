@@ -12,9 +12,6 @@ final class Reminder implements Input {
 
   long deadlineNanos;
 
-  /** Whether it is a timer only until it is due, and then a {@code soon}. */
-  boolean lingers;
-
   /** Its place in the {@link Timers}. */
   int heapIndex = NOWHERE;
 

@@ -121,23 +121,6 @@ class ContextTest {
     stage.expect("timer");
   }
 
-  @Test
-  void aLingeringReminderComesOnABusyLaneUnlessItIsCancelled() throws InterruptedException {
-    tell(node, A, ContextTest::keepBusy);
-    for (int i = 0; i < 200; i++) {
-      int round = i;
-      tell(
-          node,
-          A,
-          context -> {
-            context.linger("cancelled");
-            context.cancel("cancelled");
-            context.linger(round);
-          });
-      stage.expect(round);
-    }
-  }
-
   private static void keepBusy(Context context) {
     context.send(A, (Order) ContextTest::keepBusy);
   }

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,9 +44,6 @@ public final class Network implements AutoCloseable {
 
   private static final Logger log = LoggerFactory.getLogger(Network.class);
   private static final Duration TICK = Duration.ofMillis(25);
-  private static final long QUIET_MESSAGES = 3_000;
-  private static final long BUSY_MESSAGES = 20_000;
-  private static final Duration LONGEST_BEAT = Duration.ofMillis(1);
 
   /**
    * @param address where this node listens; it dials from the same host
@@ -83,14 +79,12 @@ public final class Network implements AutoCloseable {
   private final Listener listener;
   private final SingleThreadEventLoop loop =
       (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
-  private final Pace pace = new Pace(QUIET_MESSAGES, BUSY_MESSAGES, LONGEST_BEAT);
+  private final Pace pace = new Pace();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
   private CausalClock clock = CausalClock.NONE;
   private boolean flushScheduled;
-  private int messagesHeard;
-  private long beatStartNanos;
   private volatile long nextComplaintNanos = System.nanoTime();
 
   public Network(Settings settings, Codec codec, Listener listener) {
@@ -242,7 +236,7 @@ public final class Network implements AutoCloseable {
       }
       messages.skipBytes(length);
       deliver(bytes, offset, length);
-      messagesHeard++;
+      pace.heard();
     }
   }
 
@@ -294,16 +288,7 @@ public final class Network implements AutoCloseable {
     listener.flush();
     unflushed.forEach(Peer::flush);
     unflushed.clear();
-    awaitNextBeat();
-  }
-
-  private void awaitNextBeat() {
-    long now = System.nanoTime();
-    pace.add(messagesHeard, now);
-    messagesHeard = 0;
-    long restNanos = Math.max(0, beatStartNanos + pace.periodNanos() - now);
-    LockSupport.parkNanos(restNanos);
-    beatStartNanos = now + restNanos;
+    pace.awaitNextBeat();
   }
 
   Channel dial(Peer peer, InetSocketAddress address) {

@@ -1,43 +1,38 @@
 package dev.piecewise.runtime.net;
 
-import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * How long a thread lets work gather. Each batch has a high fixed cost, in system calls and in
- * caches that went cold, so the period grows with the load. A quiet thread never waits.
+ * The beat of the network's thread. A write or a wake-up costs much the same whatever it carries,
+ * so the beat grows longer as more messages come. A quiet thread never waits.
  */
-public final class Pace {
+final class Pace {
+  private static final long LONGEST_NANOS = 1_000_000;
+  private static final long QUIET_PER_SECOND = 3_000;
+  private static final long BUSY_PER_SECOND = 20_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
-  private final long quietPerSecond;
-  private final long busyPerSecond;
-  private final long longestNanos;
-
   private long windowStartNanos = System.nanoTime();
-  private long load;
+  private long beatStartNanos = windowStartNanos;
+  private long messages;
   private long periodNanos;
 
-  /** The period rises from nothing at the quiet load to the longest at the busy one. */
-  public Pace(long quietPerSecond, long busyPerSecond, Duration longest) {
-    this.quietPerSecond = quietPerSecond;
-    this.busyPerSecond = busyPerSecond;
-    this.longestNanos = longest.toNanos();
+  void heard() {
+    messages++;
   }
 
-  /** Notes some load, in any unit. */
-  public void add(long amount, long nowNanos) {
-    load += amount;
-    long elapsedNanos = nowNanos - windowStartNanos;
-    if (elapsedNanos >= WINDOW_NANOS) {
-      double perSecond = load * 1e9 / elapsedNanos;
-      double share = (perSecond - quietPerSecond) / (busyPerSecond - quietPerSecond);
-      periodNanos = (long) (longestNanos * Math.clamp(share, 0, 1));
-      windowStartNanos = nowNanos;
-      load = 0;
+  /** Sleeps outside the event loop's own wait, where neither a socket nor a task wakes it. */
+  void awaitNextBeat() {
+    long now = System.nanoTime();
+    if (now - windowStartNanos >= WINDOW_NANOS) {
+      double perSecond = messages * 1e9 / (now - windowStartNanos);
+      double share = (perSecond - QUIET_PER_SECOND) / (BUSY_PER_SECOND - QUIET_PER_SECOND);
+      periodNanos = (long) (LONGEST_NANOS * Math.clamp(share, 0, 1));
+      windowStartNanos = now;
+      messages = 0;
     }
-  }
-
-  public long periodNanos() {
-    return periodNanos;
+    long restNanos = Math.max(0, beatStartNanos + periodNanos - now);
+    LockSupport.parkNanos(restNanos);
+    beatStartNanos = now + restNanos;
   }
 }

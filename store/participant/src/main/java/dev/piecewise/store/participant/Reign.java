@@ -359,7 +359,7 @@ final class Reign {
     }
     if (!batchesDue && (desk.outbox.isUrgent() || desk.outbox.owesConfirm())) {
       batchesDue = true;
-      context.linger(Reminder.SEND_BATCHES);
+      context.soon(Reminder.SEND_BATCHES);
     }
     boolean unhurriedChanges = desk.outbox.hasUnsentChanges() && !desk.outbox.isUrgent();
     if (!patrolDue
