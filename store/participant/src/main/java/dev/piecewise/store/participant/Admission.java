@@ -35,7 +35,8 @@ final class Admission {
         && outbox.heldMessages() == 0
         && outbox.heldBytes() == 0
         && workspace.loadingTasks() == 0
-        && workspace.heldBytes() == 0;
+        && workspace.heldBytes() == 0
+        && workspace.isEmpty();
   }
 
   void begin(Ticket ticket) {

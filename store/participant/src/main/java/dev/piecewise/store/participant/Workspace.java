@@ -110,6 +110,10 @@ final class Workspace {
     return loadingTasks;
   }
 
+  boolean isEmpty() {
+    return rows.isEmpty();
+  }
+
   boolean hasLargeRows() {
     return largeRows > 0;
   }

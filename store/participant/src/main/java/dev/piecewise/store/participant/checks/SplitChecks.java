@@ -218,6 +218,7 @@ final class SplitChecks {
         .finishes("every order is answered", view -> view.only(AnyDirector.class).isAnswered())
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
+        .finishes("the leaders come to rest", Books::leadersAreAtRest)
         .reaches("two splits", SplitChecks::splitTwice)
         .search(Search.deep(STORMY, 200, 400));
   }

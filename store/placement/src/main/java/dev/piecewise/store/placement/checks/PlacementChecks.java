@@ -67,7 +67,9 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.concat(protocol().stream(), PolicyChecks.all().stream()).toList();
+    return Stream.of(protocol(), PolicyChecks.all(), RollCallChecks.all())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<Check> protocol() {

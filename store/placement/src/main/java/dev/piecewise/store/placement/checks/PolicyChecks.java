@@ -58,7 +58,6 @@ final class PolicyChecks {
         anything("short-of-nodes", SHORT, 2),
         prompt(),
         repairs(),
-        RollCallCheck.check(),
         SplitterCheck.check());
   }
 

@@ -59,7 +59,8 @@ record Group(
         .of(replicas().and(clients()))
         .patience(10_000)
         .finishes("a leader serves, and all have caught up", States::isSettledOrExcused)
-        .finishes("the preferred member leads", States::isLedAsPreferredOrExcused);
+        .finishes("the preferred member leads", States::isLedAsPreferredOrExcused)
+        .finishes("a leader without a quorum steps down", States::noLeaderIsAlone);
   }
 
   private static Check named(String name, Crash... crashes) {

@@ -58,6 +58,13 @@ final class States {
             && any(view, it -> it.leading() && it.members().voters().getFirst() == it.node()));
   }
 
+  static boolean noLeaderIsAlone(View view) {
+    AnyLogClient client = client(view);
+    return !any(
+        view,
+        it -> it.leading() && !it.members().isQuorum(node -> !client.isGone(node), _ -> true));
+  }
+
   /** One leader has served its client, and every running member is trusted and has caught up. */
   static boolean isSettled(View view) {
     AnyLogClient client = client(view);

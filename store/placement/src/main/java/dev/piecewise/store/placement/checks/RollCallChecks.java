@@ -24,12 +24,12 @@ import java.util.TreeMap;
 /**
  * A roll call ends, and by then all nodes but one have the latest chart that they had among them.
  */
-final class RollCallCheck {
+final class RollCallChecks {
   private static final Interface<String> VOUCHER = Interface.of("voucher", String.class);
   private static final Sites SITES = PlacementChecks.LARGE;
   private static final int CALLER = 4;
 
-  private RollCallCheck() {}
+  private RollCallChecks() {}
 
   private static final class AnyVoucher implements Machine<String>, Spontaneous {
     private int calls;
@@ -57,10 +57,13 @@ final class RollCallCheck {
     /** The same when the roll was called, or null while it is not. */
     private TreeMap<Integer, Long> atTheCall;
 
+    private final TreeMap<Integer, Long> answered = new TreeMap<>();
+
     @Override
     public void observe(Event event) {
       switch (event) {
         case Event.Sent(_, Post.Report it, _) -> stored.merge(it.node(), it.ready(), Math::max);
+        case Event.Sent(_, Post.Present it, _) -> answered.put(it.node(), it.durable());
         case Event.Delivered(_, Post.CallTheRoll _) -> atTheCall = new TreeMap<>(stored);
         case Event.Crashed(int node, _) when node == CALLER -> atTheCall = null;
         default -> {}
@@ -68,15 +71,21 @@ final class RollCallCheck {
     }
   }
 
-  static Check check() {
-    return Check.named("placement.roll-call")
+  static List<Check> all() {
+    return List.of(
+        check("placement.roll-call", Faults.lossy().crashing(Crash.INTACT_DISK)),
+        check("placement.short-roll-call", Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(0)));
+  }
+
+  private static Check check(String name, Faults faults) {
+    return Check.named(name)
         .of(SITES.withModels(Sites.RESTLESS, 0, SITES.nodes()).watchedBy("calls", Calls::new))
         .within(Placements.anyOperator(SITES.nodes(), List.of(), 0))
         .within(
             Piece.model("any voucher")
                 .bind(_ -> new AnyVoucher(), VOUCHER)
                 .start(VOUCHER.at(CALLER)))
-        .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
+        .faults(faults)
         .invariant(
             "a roll call leaves out one node at most", it -> !hasEnded(it) || leftOut(it) <= 1)
         .reaches("it leaves one out", it -> hasEnded(it) && leftOut(it) == 1)
@@ -97,7 +106,11 @@ final class RollCallCheck {
         .count();
   }
 
+  /** The disk of a node that is gone cannot be read, so its last answer has to do. */
   private static long onDisk(int node, View view) {
+    if (view.durableDisk(Post.HOST.at(node)).isEmpty()) {
+      return view.only(Calls.class).answered.getOrDefault(node, 0L);
+    }
     return view.durableDisk(Post.HOST.at(node)).values().stream()
         .mapToLong(
             row -> row instanceof Group it ? it.epoch() : row instanceof Member it ? it.epoch() : 0)
