@@ -115,14 +115,12 @@ record Scene(
         .within(clients(true))
         .patience(10_000)
         .finishes(
-            "every request has its outcome, and no key is held",
+            "every request has its outcome, no key is held, and the coordinators come to rest",
             view ->
                 view.all(AnyClient.class).stream().allMatch(client -> client.unanswered() == 0)
                     && view.all(ShardModel.class).stream()
-                        .allMatch(shard -> shard.undecided().isEmpty()))
-        .finishes(
-            "the coordinators come to rest",
-            view -> view.all(Coordinator.class).stream().allMatch(Coordinator::isAtRest));
+                        .allMatch(shard -> shard.undecided().isEmpty())
+                    && view.all(Coordinator.class).stream().allMatch(Coordinator::isAtRest));
   }
 
   /** Only coordinators crash: a crash changes nothing in a shard's model. */

@@ -60,7 +60,15 @@ final class DeepChecks {
         .map(
             check ->
                 check.invariants().isEmpty() ? Durability.addTo(Invariants.addTo(check)) : check)
+        .map(check -> check.finishes().isEmpty() ? check : withProperLeaders(check))
         .toList();
+  }
+
+  /** Not in the exhaustive checks, where each such promise costs a pass over all the states. */
+  private static Check withProperLeaders(Check check) {
+    return check
+        .finishes("the preferred member leads", States::isLedAsPreferredOrExcused)
+        .finishes("a leader without a quorum steps down", States::noLeaderIsAlone);
   }
 
   private static List<Check> declared() {

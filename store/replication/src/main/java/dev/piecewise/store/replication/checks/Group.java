@@ -58,9 +58,7 @@ record Group(
     return named("progress." + name, crashes)
         .of(replicas().and(clients()))
         .patience(10_000)
-        .finishes("a leader serves, and all have caught up", States::isSettledOrExcused)
-        .finishes("the preferred member leads", States::isLedAsPreferredOrExcused)
-        .finishes("a leader without a quorum steps down", States::noLeaderIsAlone);
+        .finishes("a leader serves, and all have caught up", States::isSettledOrExcused);
   }
 
   private static Check named(String name, Crash... crashes) {
