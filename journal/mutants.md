@@ -29,8 +29,8 @@ store changed between them too**, so the columns differ for two reasons. Samplin
 
 The third draw is the fair score: of its 262 mutants that no earlier draw had, 189 were killed (72%). The unchanged code held in all 18 runs.
 Many kills are cheap: 34 of the 218 are exceptions. The classes are one person's reading, and pacing is the generous one: a mutant is there if it
-breaks no promise that we make, though it may ruin the latency. Over half of those are in the coordinator's overload control and the locks'
-fairness, which no check judges. [The rows](../mutants/results) have every mutant.
+breaks no promise that we make, though it may ruin the latency. Over half of those are in the coordinator and the locks, whose overload control and
+fairness no check judges. [The rows](../mutants/results) have every mutant.
 
 ## What the gaps were
 
@@ -44,11 +44,11 @@ client asks again. So a directory that refused every sound split, or a leader th
 | A sound change succeeds; drains empty, pins hold, the spread evens out, the dead are replaced | `placement.anything` makes changes up, against a model with no excuses; `placement.repairs` |
 | Counts return to zero, old ids go, and surplus replicas stop | Leaders and coordinators must come to rest; `participant.progress.long-lived`, `store.tidy-resharding` |
 | Moves and called-off splits are answered, and every node learns the map | `participant.progress.orders`, `store.tidy-resharding` |
-| An id is kept for its whole time. The model may age at will, so refinement cannot tell | An invariant on the table's writes. **This was the one gap that could have given a wrong answer** |
+| An id is kept for its whole time. The model may age at will, so refinement cannot tell | An invariant on the table's writes. **This gap hid a wrong answer: an id that takes effect twice** |
 | Adds share a key; the preferred member leads; a leader without a quorum steps down | `participant.safety.escrow`; `replication.progress` |
 | Anything at all, of the splitter, the roll call or vouching | `placement.splitter`, `placement.roll-call`, `replication.progress.vouched` |
 
-The 17 new checks take about 70 s between them on two threads of a busy machine, and a tenth or so of the turns under `--time`. With some that gained a promise, they ran 480 million steps on the unchanged code without an alarm.
+The 17 new checks take about 70 s between them on two threads of a busy machine, and by our estimate a sixth of the turns under `--time`, which the other checks lose. Most of them, with some that gained a promise, ran 480 million steps on the unchanged code without an alarm.
 
 **Still open:** 17 of the 57 gaps are about memory. Nothing checks that bytes are weighed rightly, or that a cache is emptied. The store's model
 also has no `SCAN` of more than one page. `contracts/ops` is not mutated, since models and code share it.
@@ -57,7 +57,7 @@ also has no `SCAN` of more than one page. `contracts/ops` is not mutated, since 
 
 - **A real bug.** An answer to an earlier roll call counted in a later one, so a disk could be vouched for on old news. Calls now have names. The trace is in
   `store/placement/traces`; its driver calls twice in one start, and we found no such run across a restart, which is what a node would do.
-- **A hole in the plan.** No check had run a count during a split. The shard's model allowed an answer for slots that had been given away before the question
+- **A hole in the plan.** No check had run a real coordinator's count during a split. The shard's model allowed an answer for slots that had been given away before the question
   came, and the coordinator asserts otherwise. Real shards never do that, so the model is now stricter.
 
 ## Wrong guesses
