@@ -39,7 +39,7 @@ Each row below takes one thing away from the final code (one seed, 200,000 trans
 
 Over three seeds the final p99 is 12 ms without reads, 21 to 23 ms with them, and 38 to 43 ms with 2,000 cross-shard snapshots
 a second on top. Rule 5 surprised me: it costs 5 ms at p99. It stays because it saves three quarters of the wounds, each several
-messages, and processors here are free. A cluster should decide that one. Reads by versions, instead of phases, were not built.
+messages, and processors here are free. A cluster should decide that one. Reads within a shard have since left these queues: [held-answers.md](held-answers.md).
 
 ## What only a cluster showed
 

@@ -43,9 +43,22 @@ heaviest behind `-Dpiecewise.heavy=true`; those marked * were run by hand, on fo
 | Six `EXEC`s that write a key and read 300 MB; 600 `MGET`s of 8 MB across shards * | **A bystander waited 8 to 16 s**, leaders changed, and nearly all the `MGET`s were refused |
 | 400 `MSET`s of 7 MB, each followed by a reset * | **A bystander waited 9 to 11 s**; this ran straight after the row above |
 
+## Votes without their results
+
+A vote was logged with its results, so a read across shards cost three copies of all that it read. Now one that has read over 64 KiB is logged as a bare yes (51bb047). Its leader can repeat it
+until it is decided; anyone else answers `Forgotten`. Then a read runs again, and **a transaction that also writes is `-INDOUBT`**, where it used to get its answer from the next leader.
+
+100 `MGET`s of 8 MB at once, on three nodes and 64 shards, alternately, on a machine that grew busier:
+
+| | Answered | The bystander's longest wait | The nodes' folders |
+|---|---|---|---|
+| Results logged (12565d3) | 24, 30 | 2.8 s, 4.3 s | 7.5 GB, 8.6 GB |
+| Not logged | 100, 30 | 0.7 s, 2.6 s | 0.2 GB |
+
+The second build also has other changes to the runtime and the gate. I did not find out why its second run refused 70.
+
 ## Left open
 
-The last two rows. A vote is logged with its results, so a read across shards costs three copies of all that it reads, and the gate
-cannot know that weight beforehand. Coordinators now drop rounds once they hold 64 MiB of results, which bounds their memory but not
-the shards' work. Pacing fetches by the outbox did not visibly help. The cure is an allowance of bytes in each part, or reads that log
-nothing. The budgets are also per shard, so a node that leads very many can still hold 16 MiB for each.
+Bystanders still wait. The results share links and threads with everything else, and the gate cannot know their weight beforehand. Coordinators now drop rounds once they hold 64 MiB of results, which bounds their memory but not
+the shards' work. Pacing fetches by the outbox did not visibly help. The cure may be an allowance of bytes in each part.
+The budgets are also per shard, so a node that leads very many can still hold 16 MiB for each.
