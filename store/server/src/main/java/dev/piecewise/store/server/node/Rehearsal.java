@@ -34,6 +34,12 @@ final class Rehearsal {
   /** In the data folder of a node that was busy. Any other had better start at once. */
   private static final String WAS_BUSY = "was-busy";
 
+  /**
+   * A loopback address that no real client dials. A port is also free while its node is starting,
+   * as this one is, and that node's clients must not be told that scratch commits are theirs.
+   */
+  private static final String BACKSTAGE = "127.255.255.254";
+
   private static final long BUSY_REQUESTS = 10_000;
   private static final Duration TIME = Duration.ofSeconds(4);
   private static final int NODES = 2;
@@ -139,7 +145,7 @@ final class Rehearsal {
     }
   }
 
-  private static ClusterConfig scratchCluster() throws IOException {
+  static ClusterConfig scratchCluster() throws IOException {
     List<ClusterConfig.Member> members = new ArrayList<>();
     for (int id = 0; id < NODES; id++) {
       members.add(new ClusterConfig.Member(freeAddress(), freeAddress(), false));
@@ -148,8 +154,8 @@ final class Rehearsal {
   }
 
   private static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(BACKSTAGE))) {
+      return new Address(BACKSTAGE, socket.getLocalPort());
     }
   }
 }
