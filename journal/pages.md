@@ -18,6 +18,6 @@ The longest committed trace makes a page of 570 KB.
 are no longer possible: `shared-attempt-name` (2 of 4), `credits-withhold-each-other` (38 of 50) and `deposed-leader-commits-its-decline` (42 of 56).
 They passed, but guarded nothing. Replaying with the bug put back then showed two more: `handover-to-an-empty-disk` and `change-without-a-quorum`.
 All five were recorded again, by planting each bug and running the check that first found it; each now recurs with its bug, and not without.
-Nothing yet fails when a trace goes stale.
+`OldBugsTest` now fails when a trace goes stale.
 
 Not drawn: monitors' states, pending timers, recordings of live clusters, and runs of foreign libraries.
