@@ -45,3 +45,29 @@ But for the last, none of these hid a bug: the system passed each as soon as it 
   was dropped, and a stall was cut from 500 to 300 ms because 500 caused refusals. The gate should be fixed and those put back.
 - Several checks that came of the mutants were loosened after they failed, before their first commit; [mutants.md](mutants.md) lists each under its wrong guesses.
   The passing half of `OperatorTest` became the check `replication.progress.vouched`, with a patience.
+
+# The changes since 2d27481
+
+Another independent review read these in the same way, with the later edits to tests that were new.
+
+| Change | Judgement |
+|---|---|
+| `OverloadTest` | As strict as it first was: no refusals, stalls of 500 ms, 100,000 a second. Its other limits are unchanged |
+| `HotKeysTest` | Its old cases have their limits, seed and pace. A refusal still counts as infinitely slow |
+| `write-lands-after-the-last-parcel.schedule` | Rows are now asked for at once, so it holds the answer and not the question. The patch and the expected replies are the same, and `CatalogueTest` shows that it breaks only with the patch |
+| `NodeTest` lost its stuck storage thread | There are no such threads. What it tested is deleted too |
+| `SearchTest` drops the reports of each second | It still demands exactly four passes |
+| `CoordinatorTest`'s limit; `OperatorTest`'s passing half | One follows the new gate. The other is now a check of replication's suite |
+| Three walks judge a stall, not eight; more duplicates; fewer false timeouts | Stricter |
+| The director no longer insists on a move that a later one has overtaken, or on a split that it has called off | As the real one. It insists on the calling off instead |
+| `coordinators-die` demanded that some shard forget "on advice", in place of any forgetting | **Both are demanded now** |
+| MicroRaft's short searches were halved | **Put back**, at 1,000 runs |
+| Committed traces had gone stale, and passed with their bugs put back | Recorded [again](pages.md), and **`OldBugsTest` plants each bug** |
+
+## Weaker, and left
+
+- The shard's model lets a read go before an untold vote, and lets a shard answer `Forgotten` about any vote across shards that shows a value, however small. The coordinator is checked against both.
+  No refinement would notice a shard that abridged too eagerly, which would cost an `-INDOUBT` and no wrong answer.
+- `whole.huge.promises` began by demanding an election, and now only 50 messages in flight. Nothing demands that it commit anything, so its pass says little.
+- The whole-system checks and the hand-made schedules hold nothing back from an understudy. Only replication's own checks do.
+- The search did not find `answer-to-an-earlier-roll-call` again, in 40,916 runs. Only its trace guards it.

@@ -107,3 +107,30 @@ All of this was read once, and apart from the findings above, not run.
 **Not read:** the models and monitors in `contracts/`, so nothing here says that they are strict enough; `world/`, `packed/`, `drift/`,
 `reach/` and `plant/`; the shrinker; conform's shelves and its guide for placement; the codec's shapes; the shared log's index;
 the connection's jobs; `audit/`, `fuzz/` and the benchmark.
+
+# A third review: the work on speed
+
+Someone who had written none of it read the changes since 2d27481. They found no way to lose data or to hang in the protocols or on the disk, one way to
+a wrong answer on paper, and tests that could not fail. The changes to tests are in [changed-tests.md](changed-tests.md).
+
+**The rehearsal could have answered real clients.** Its scratch cluster listened on any free port of 127.0.0.1, just when the node's own port is free and its clients keep
+dialling. Had that port been among the ephemeral ones, then with bad luck they would have been told `COMMITTED` by a cluster that is erased seconds later. It was not seen to happen, and
+the default ports are out of that range. Leaving out the cluster's own ports would not protect another's on the machine, so it now has a loopback address of its own (`RehearsalTest`).
+
+**Stale traces passed.** A replay skips the steps that are no longer possible. `answer-to-an-earlier-roll-call` was stale from its first commit, since its fix added a field to the messages.
+The search would not find it again, so that field was written into the trace by hand; every step then replays exactly. Each trace now has a patch that puts its bug back.
+
+## Seen on paper, and left
+
+- While one attempt on a key is in doubt for over 250 ms and reads of that key keep coming, some read is always old enough to hold back later votes. Those are then told only when someone asks again.
+- The scratch cluster is founded with the handler that halts the process. With a full disk or failing syncs on its files, in seven ways, the node started every time. A disk that failed only
+  between opening the scratch log and writing to it would stop the node.
+- An erased replica's column family is emptied, but never dropped.
+
+| Read | Looked for |
+|---|---|
+| `Telling`, `Locks`, `Outbox`, `Voting`, `Forgetting`, the bequest | A vote that becomes known unnoticed; a read that shows what a new leader would lose; advice to forget that is too early |
+| `Pending`, `RowArena`, `RocksRows`, `RocksScan`, `Families`, `Edits`, `Cargo` | A page reused under a reader; ranges out of order; a sync that misses a table; a crash while an old folder is converted |
+| `StoredLog`, `Understudy`, `Pipeline`, `Muster`, `Gate`, `Jobs`, `Stages`, `Lane` | The log's end after a restart; entries that nobody sends; `TRYAGAIN` after an attempt that may write; one machine's inputs out of order |
+
+**Not read:** re-execution, the pages, the new scheduling of searches, `mutants/`, Ignite, and most of `bench`.

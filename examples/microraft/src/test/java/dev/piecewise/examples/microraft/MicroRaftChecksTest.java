@@ -42,7 +42,7 @@ class MicroRaftChecksTest {
   void withoutTheLearnerOrWithTheFixAShortSearchFindsNothing(String name) {
     Check check = check("microraft." + name);
     var whole = (Search.Deep) check.search();
-    Search part = new Search.Deep(whole.bounds(), 500, whole.stepsEach(), whole.strategies());
+    Search part = new Search.Deep(whole.bounds(), 1_000, whole.stepsEach(), whole.strategies());
     CheckTests.assertPasses(check.search(part), OPTIONS);
   }
 

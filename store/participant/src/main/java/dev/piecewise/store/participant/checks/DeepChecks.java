@@ -228,7 +228,8 @@ final class DeepChecks {
         .patience(10_000)
         .finishes("no key stays locked", Books::noKeyIsLocked)
         .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
-        .reachesMark("resolved to commit", "resolved to abort", "forgot votes on advice")
+        .reachesMark("resolved to commit", "resolved to abort")
+        .reachesMark("forgot votes", "forgot votes on advice")
         .search(Search.deep(STORMY, 1_000, 400));
   }
 
