@@ -41,8 +41,6 @@ But for the last, none of these hid a bug: the system passed each as soon as it 
 - Three new things were dropped: the refinement of a split while ids expire, which did not finish; placement's search from *after two moves*;
   and a fault that caught nothing. Several new checks had their runs cut, `store.resharding` from 40 to 12.
 - The audit takes `-EXPIRED` and `-ERR UNTIL` on trust whenever a transfer has a deadline and no outcome yet. It does not know the nodes' clocks.
-- `OverloadTest` was loosened by its author after it failed, before its first commit, so the history does not show it. "No refusals" became under 1% and under 5%, a case at 100,000 a second
-  was dropped, and a stall was cut from 500 to 300 ms because 500 caused refusals. The gate should be fixed and those put back.
 - Several checks that came of the mutants were loosened after they failed, before their first commit; [mutants.md](mutants.md) lists each under its wrong guesses.
   The passing half of `OperatorTest` became the check `replication.progress.vouched`, with a patience.
 
