@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -146,9 +147,14 @@ final class Rehearsal {
   }
 
   static ClusterConfig scratchCluster() throws IOException {
+    // The system may offer a port again once it is closed.
+    var free = new LinkedHashSet<Address>();
+    while (free.size() < 2 * NODES) {
+      free.add(freeAddress());
+    }
     List<ClusterConfig.Member> members = new ArrayList<>();
-    for (int id = 0; id < NODES; id++) {
-      members.add(new ClusterConfig.Member(freeAddress(), freeAddress(), false));
+    while (!free.isEmpty()) {
+      members.add(new ClusterConfig.Member(free.removeFirst(), free.removeFirst(), false));
     }
     return new ClusterConfig(UUID.randomUUID().toString(), SHARDS, members, Tuning.DEFAULT);
   }
