@@ -15,7 +15,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +75,42 @@ class ConformTest {
     }
     assertThat(report(Verb.run(conform()), Exit.INCONCLUSIVE).models())
         .anyMatch(model -> model.detail().contains("node 2"));
+  }
+
+  @Test
+  void readsOfAKeyThatIsAddedToWithinItsShardAndAcrossShardsConform() throws Exception {
+    try (var cluster = TestCluster.start(dir(), 3, 2)) {
+      cluster.killAll();
+      cluster.run("up", "--record", "all", "--sync-delay", 2_000).succeeds();
+      var clients = new ArrayList<Callable<Void>>();
+      for (int each = 0; each < 18; each++) {
+        int number = each;
+        clients.add(() -> useHotKey(cluster, number));
+      }
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (Future<Void> done : threads.invokeAll(clients)) {
+          done.get();
+        }
+      }
+    }
+    assertThat(report(Verb.run(conform()), Exit.HELD).models())
+        .filteredOn(model -> model.name().startsWith("shard"))
+        .allMatch(model -> model.messages() > 1_000);
+  }
+
+  /** The keys a and b are on different shards. */
+  private static Void useHotKey(TestCluster cluster, int number) throws Exception {
+    try (var client = cluster.connect(number % 3)) {
+      for (int turn = 0; turn < 200; turn++) {
+        String id = "{a}" + number + "." + turn;
+        switch ((number + turn) % 4) {
+          case 0 -> client.call("TXN", id, "ADD", "a", "1");
+          case 1 -> client.call("TXN", id, "ADD", "a", "1000000", "ADD", "b", "1");
+          default -> client.call("GET", "a");
+        }
+      }
+    }
+    return null;
   }
 
   @Test

@@ -29,8 +29,8 @@ import java.util.Set;
 
 /**
  * Steers a {@link ShardModel}. The model's hidden steps are votes, hand-overs and aging, and it
- * takes each when the real shard's log first commits it: nothing can show any earlier. A refusal
- * waits until it is told.
+ * takes each when the real shard's log first commits it, unless {@link LogAhead} says that a read
+ * may have seen it earlier. A refusal waits until it is told.
  *
  * <p>The log says only <em>when</em>. What a vote is, the model works out from its own keys.
  */
@@ -47,6 +47,7 @@ final class ShardGuide implements Guide<ShardModel> {
   private final Shelf<Attempt, Entry> earlyAborts;
 
   private final OpenQueries queries;
+  private final LogAhead log = new LogAhead();
 
   ShardGuide(Shelves shelves) {
     earlyAborts = shelves.create();
@@ -54,7 +55,29 @@ final class ShardGuide implements Guide<ShardModel> {
   }
 
   @Override
+  public void foresee(Entry entry) {
+    log.foresee(entry);
+  }
+
+  @Override
+  public boolean isReadyFor(Entry entry) {
+    return log.isReadyFor(entry);
+  }
+
+  @Override
+  public void expect(Entry entry, Steering<ShardModel> lineage) {
+    int shard = shardOf(entry.machine());
+    for (LogAhead.Step step : log.votesBefore(entry, shard, lineage.model())) {
+      if (lineage.model().preparesOf(step.attempt()).isEmpty()) {
+        return;
+      }
+      voted(shard, step.attempt(), step.vote(), lineage);
+    }
+  }
+
+  @Override
   public void notice(Entry entry, Steering<ShardModel> lineage) {
+    log.notice(entry);
     if (entry.message() instanceof Committed(int shard, List<Disk.Change> changes)) {
       changes.forEach(change -> logged(shard, change, lineage));
       for (Disk.Change change : changes) {
