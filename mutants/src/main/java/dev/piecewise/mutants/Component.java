@@ -28,6 +28,7 @@ enum Component {
   List<String> checks() {
     return List.of(
         toString(),
+        "placement.prompt",
         "store.on-log-models",
         "store.prompt",
         "store.resharding",

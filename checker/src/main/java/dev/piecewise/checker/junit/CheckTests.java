@@ -18,7 +18,10 @@ import org.junit.jupiter.api.DynamicTest;
 public final class CheckTests {
   private CheckTests() {}
 
-  /** A test for each plan, and for each check that is not on request. Inconclusive is a failure. */
+  /**
+   * A test for each plan, and for each check that is prompt or not on request. Inconclusive is a
+   * failure.
+   */
   public static Stream<DynamicTest> of(Suite suite) {
     return of(suite, Options.standard().traces(Path.of("target", "traces")));
   }
@@ -28,7 +31,7 @@ public final class CheckTests {
         suite.plans().stream()
             .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), plan::verify)),
         suite.checks().stream()
-            .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST)
+            .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
             .map(
                 check ->
                     DynamicTest.dynamicTest(

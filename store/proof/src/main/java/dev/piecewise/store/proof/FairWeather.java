@@ -35,7 +35,8 @@ import java.util.TreeSet;
 
 /**
  * While nothing goes wrong, no request is refused and none waits for a timeout. Every model may
- * refuse or drop anything, and every client asks again, so no other check can tell.
+ * refuse or drop anything, and every client asks again, so no other check can tell. That is about
+ * speed and is no promise, so the plan leaves these to the tests.
  */
 final class FairWeather {
   private static final Bounds FAIR = Bounds.standard().timers(0).mishaps(0);
@@ -121,7 +122,8 @@ final class FairWeather {
             "every request has its outcome, and no key is held",
             view -> isFinished(view) || view.only(Excuses.class).any)
         .reachesMark("answered Committed", "answered Keys", "waited for keys", "retried")
-        .search(Search.deep(FAIR, 100, 600));
+        .search(Search.deep(FAIR, 100, 600))
+        .onRequest();
   }
 
   private static boolean isFinished(View view) {

@@ -84,7 +84,8 @@ final class PolicyChecks {
         .promptly(5_000, PolicyChecks::isReady)
         .finishes("every change ends", view -> view.only(AnyOperator.class).unanswered() == 0)
         .reachesMark("shard split", "shard moved")
-        .search(Search.deep(Bounds.standard().timers(0).mishaps(0), 100, 800));
+        .search(Search.deep(Bounds.standard().timers(0).mishaps(0), 100, 800))
+        .onRequest();
   }
 
   private static boolean isReady(View view) {
