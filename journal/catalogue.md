@@ -19,7 +19,7 @@ lines fit both the sound code and the planted. Only this way was built.
 
 ## What is proven
 
-Of 99 patches, 88 are bugs in code, 6 are in models, and 5 are harmless. **67 of the 88 have a schedule.**
+Five more harmless changes and five bugs of held answers have been added since, with no schedules. Of the first 99 patches, 88 are bugs in code, 6 are in models, and 5 are harmless. **67 of the 88 have a schedule.**
 
 | Among the 67 | Wanted | Have |
 |---|---|---|

@@ -38,4 +38,4 @@ or the model's. Its first version counted a sample that had been called off as a
 
 Compiling the one module would leave old constants inlined in others, so its dependents are compiled too. javac writes the same
 bytes as Maven did (we compared them), so the other components' verdicts still hold. The wait for a whole component's checks
-was not timed on a quiet machine. The goal of 10 s is missed: building and starting alone take about that here.
+is in [the campaign](campaign.md). The goal of 10 s is missed: building and starting alone take about that here.

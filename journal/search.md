@@ -67,6 +67,8 @@ both trials were stopped before the replay, so there is no ratio yet.
 
 ## What it finds
 
+[The campaign](campaign.md) has since replaced these figures, and the control has grown.
+
 One seed each, 60 s, and every find replayed in a new process. The machine gave these processes about two thirds of the cores that they asked for.
 
 | Bugs | Search | Found | Median |
