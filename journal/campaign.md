@@ -73,7 +73,7 @@ Several seeds on 8 cores each stood in for 32 cores, and were stopped at the fir
 - **Seeds shared their searches.** A round's seed was the run's, exclusive-or the round's number. We noticed when two seeds gave one trace. It was fixed before this campaign, so earlier figures for several seeds are worth less than they say.
 - **That trace was a real livelock.** At a balance too extreme for escrow, two declining debits took turns ahead of an older credit until a timer fired. `store/proof/traces` has it.
 - **`placement.prompt` objected to a harmless change**, with all five seeds: a move ended one tick later. To wait for a timer breaks no promise, so the prompt checks have since left the plan for the tests.
-  The campaign ran with them. They made 6 first finds, of three bugs, each of which other checks found with other seeds.
+  The campaign ran with them. They made 6 first finds, of three bugs, each of which other checks found with other seeds. Afterwards, on a busy machine, that change passed with two seeds, and the two bugs with several such finds were found with three of three.
 - **`clearance-waits-for-a-beat` still raises an alarm**, with one seed, and was inconclusive with another. An exhaustive search from a few sampled starts missed two of its goals. Five of the ten harmless changes were written to provoke such things.
 - **A report can take minutes**, whatever `--time` says. It runs the trace again under audit, which copies every monitor at each step, and some traces of the whole store have tens of thousands. One search had written a
   short trace within 10 s, and was stopped after ten minutes of writing a long one. It counts as a miss, and its CPU on file is an estimate. This is not fixed.
