@@ -131,3 +131,22 @@ None of them lost data or gave a client a wrong answer.
 | 659bad5 | 36 bugs written for the checker | See [audit.md](audit.md#how-much-it-misses) | 11 caught, **25 missed** |
 | b41c8ab | `new-keys-are-not-counted`, `scan-runs-past-the-split` | 12 `split` each | **Missed** |
 | 5887b8e, 9bdab33, and once as `PlantedBugsTest` | The five of [promises.md](../docs/promises.md) | Up to 8 of one kind each | All caught, all three times |
+
+## After the work on speed
+
+Every run of [the third look](promises-check.md#a-third-look-after-the-work-on-speed). The clusters of four 4-core machines were founded with loaded keys, and a second client loaded them too; its operations are not counted here.
+
+| Commit | Seed | Where | Saves every | Ledger's rate | Seconds | Faults | Changes | Operations | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 77c1ff1 | 30995 | 4 + 1 nodes, busy machine | 500 | 200 | 264 | 27, of all 26 kinds | 36 | 318,176 | pass |
+| 77c1ff1 | 501 | Four machines | 2,000 | 1,000 | 489 | 22 power losses, 9 of them of all | 104 | 1,845,828 | pass |
+| 77c1ff1, **not syncing** | 502 | Four machines | 2,000 | 1,000 | 135 | 2 power losses of all | 7 | 58,846 | `UNAVAILABLE`, as it should be |
+| 7424678 | 503 | Four machines | 20,000 | 3,000 | 495 | 6 power losses, 4 of them of all; 11 clock jumps; 2 pauses of 18 s | 114 | 2,360,081 | pass |
+| 7424678 | 505 | 4 + 1 nodes, 32 shards | 20,000 | 3,000 | 340 | 35, of the 20 kinds that need no packet filter | 44 | 1,878,439 | pass |
+| e72caaa | 504 | Four machines | 300 | 3,000 | 362 | 16 power losses, 11 of them of all | 61 | 1,506,832 | pass |
+| **e72caaa** | 21213 | 4 + 1 nodes, 12 cores | 500 | 200 | 213 | 27, of all 26 kinds | 41 | 421,791 | pass |
+
+The passes have 44 real power losses, 24 of them of all replicas, and 8.3 million operations: about a tenth of the earlier campaign. The code of 7424678 and e72caaa is the same.
+
+**Stalls are long when a majority restarts.** A kill of all nodes cost 9 to 15 s, of which the [rehearsal](failover.md) is 4. Under seed 505, which had 8 cores for five nodes and the load, the worst were 23 s, and one
+kill of a single node cost 6.3 s. There the next fault may strike before the last has healed; I did not look into that one.

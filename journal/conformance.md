@@ -25,6 +25,7 @@ outcomes open for ever, so it has a guide too.
 The price is that a guide knows its model's step names, and a stale guide looks like a violation. Three things needed thought:
 
 - **A vote is cast in the model when it commits**, not when it is told: a part with one shard can commit, be read, and never be told.
+  Since reads go before untold votes, such a part [sometimes has to be cast earlier](promises-check.md#conform-blamed-a-right-answer).
 - **An abort can overtake a vote** that is cast and not yet committed. The moment of casting shows in no message. Rather than loosen
   the model, the guide delivers the abort again, as the network might have.
 - **Whether a reign is real** is settled by looking ahead to its first confirmation, not by keeping both possibilities.

@@ -120,3 +120,70 @@ It cited a control as if the plan ran it, and did not say that the audit takes `
 At f562d63, `audit --time 200s --churn` ran once, on the fresh seed 19394 and 4 + 1 nodes: 29 faults of all 26 kinds in 217 s, 29 splits and moves
 behind them, 463,934 operations. **It passed.** The fix itself, to which read is blamed for passing 8 MiB, rests on its unit test, which fails
 on the code before it; no existing test was changed.
+
+## A third look, after the work on speed
+
+Someone who had written none of it listed the promises afresh. The four are as they were, and [promises.md](../docs/promises.md) lacked two things: loaded keys are
+promised like any others, and the rehearsal must be invisible. The audits are in [audit-runs.md](audit-runs.md#after-the-work-on-speed). **The protocols and the disk gave no wrong
+answer. The rehearsal did, and `conform` raised alarms, of which some remain.**
+
+### Adds that can be read off
+
+[A read now goes before untold votes](held-answers.md), and the audit holds a balance only to bounds. So a separate client, since thrown away, gave each of eight writers five bits of
+a hot counter. A writer adds to its bits in two to four keys, mostly on different shards, and has one `TXN` under way. Any `GET` then says exactly which adds it saw. Adds commute, so the history is strictly serializable
+just if those facts and real time make no cycle. (A read that outlasts 32 of a writer's adds is ambiguous, and gets the benefit of the doubt; that was under 200 fields in any run.)
+
+Half of the reads went to one group of four keys, and never waited for each other. Beside them ran `MGET`s, `WATCH`es, and adds that were voted for and then declined elsewhere.
+Every cluster was founded with 264,000 [loaded](loading.md) keys, of which some were overwritten and deleted meanwhile. All were read back and scanned.
+
+| Store at | Where | Faults | Adds committed | Reads | Of them beside an add under way | Verdict |
+|---|---|---|---|---|---|---|
+| 77c1ff1 | Five nodes on 8 cores | None | 237,542 | 919,691 | 865,035 | pass |
+| 77c1ff1 | The same | 16: pauses, kills of one and of all, an erased folder or table, splits and moves of the hot shards | 915,013 | 1,934,784 | 1,815,343 | pass |
+| 77c1ff1 | The same, saving often, with slower syncs and links | 36, without the erasing | 1,003,229 | 2,670,497 | 2,518,586 | pass |
+| 7424678 | The same, with three times the writers | 17, as in the second row | 2,016,303 | 3,913,167 | 3,730,559 | pass |
+| 77c1ff1 | Four recorded runs, for `conform` | 5 to 7 each | | | | pass |
+| 77c1ff1 | Four machines, beside an audit | 22 power losses, 9 of them of all | 652,507 | 1,226,849 | 1,169,678 | pass |
+| 7424678 | The same | 6 power losses, 4 of them of all; 11 clock jumps; 2 pauses of 18 s | 1,005,417 | 1,534,029 | 1,449,143 | pass |
+| e72caaa | The same, saving every 300 commands | 16 power losses, 11 of them of all | 449,392 | 803,852 | 766,048 | pass |
+| e72caaa | Five nodes on 8 cores, recorded | 9, as in the second row | 644,539 | 1,059,819 | 995,474 | pass |
+
+| Planted | Faults | Reported, at the first try |
+|---|---|---|
+| A vote that is held back is sent all the same | None, for 25 s | 101 stale reads, and 4 cycles |
+| `repeated-vote-stays-untold` | Pauses, for 60 s | 36 cycles and no stale read: two `GET`s that saw two adds in opposite orders |
+| `log-is-never-synced` | 2 power losses of all | It never served again |
+| A table's save does not flush | 1 kill of all | It never served again |
+
+### The rehearsal lost a commit
+
+[A review](review.md) found the same at the same time, on paper. With only 40 ephemeral ports, one of them the node's own, 2 starts in 30 at 77c1ff1 answered nil for a stored key, and `COMMITTED` to a `TXN` that was gone afterwards.
+In five more tries the process ended, since the system had offered the scratch cluster the same port twice. With the usual 28,000 ports both are rare, and the first needs a client port among them.
+After e3df04b and 7d1f297, 45 starts out of 45 were right. The checker cannot see either, since they lie outside its machines.
+
+### `conform` blamed a right answer
+
+On the first recording, 4 of the 8 shards' models failed within seconds, while the client's own check passed. An add within one shard takes effect when it is voted on. A read saw one, and went before two untold votes; both were told, and one decided, before
+the add was committed. The guide cast every vote at its commit, and by then the model had no moment left at which the read was right. The ledger never adds within one shard, so no test met this.
+
+With every add made to span shards, a recording passed, which bore that out. Letting the model's reads gather more answers would have weakened it. So the guide looks ahead in the log, and casts such a write before a holder of its key is told or
+decided (`LogAhead`, a356704). The failed recording then passed (4.4 million messages), and so did two new ones (6.3 and 5.6 million), all with kills, pauses, splits and moves. It still fails the first planted bug above, and the new case in `ConformTest` fails on the old guide.
+
+**That fix is not complete.** The last recording, at e72caaa, failed on 2 of the 8 shards, after 61,000 and 1.2 million of their messages (13 million were followed in all). Each time a read differed from one that the model allows by exactly one add of the writer whose keys share a slot:
+once the model had it too early, and once too late. The client's exact check of the same run passed, so these look like false alarms too, but I did not trace them. Their excerpts did not reach back to the cause, since looking ahead uses up their 200 entries.
+The guide has to guess because the moment of such a vote shows in no recorded message. Recording it would end the guessing.
+
+### Traces, and the benchmark's audit
+
+At 7424678, four planted bugs were each found within 4 s, and replayed in two fresh JVMs to the same violation and the same bytes. Without the bug each replay exited with 0. Two were refinements (`repeated-vote-stays-untold`, `forgotten-means-failed`),
+and two were violations of progress, which had not been tried before (`window-is-never-freed`, `dead-source-is-never-given-up`). A fifth, `split-leaves-votes-untold`, was not found in 60 s, [as elsewhere](campaign.md).
+
+| `bench` at | With | Transfers | Its audit |
+|---|---|---|---|
+| 77c1ff1 | Three each of `kill-leader`, `kill-coordinator`, `pause`, `split` and `move`, at 4,000/s | 778,161 | pass |
+| 7424678 | Three each of `cut-off` and `kill-leader`, at 3,000/s, on a busy machine | 374,394 | pass |
+| 7424678 | `--overload stubborn`, on 8 cores. It kept 108% of its peak, but took 13 s to work off the backlog, and the report says that it did not return to normal | 1,363,626 | pass |
+
+### Repeated after the last change
+
+At e72caaa, `audit --time 200s --churn` ran once, on the fresh seed 21213 and 4 + 1 nodes: 27 faults of all 26 kinds in 213 s, 41 splits and moves behind them, 421,791 operations. **It passed**, and so did 16 real power losses on that commit.
