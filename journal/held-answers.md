@@ -71,3 +71,5 @@ Five are in `bugs/participant`, and refinement finds each. Three are found by ch
 ## Left open
 
 **Reads across shards still drain the adds**, as the last two rows show. Holding answers for them too would need a new leader to go on holding, or else reads that log nothing and are confirmed in a second pass.
+
+Lingering has since been [removed](beats.md), so the limit on writes in flight deserves another try.

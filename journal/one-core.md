@@ -37,7 +37,7 @@ Shares of one saturated node's samples (three nodes, closed loop, uniform keys u
 | After 4 as well (skewed keys, a third of the requests in flight) | not comparable | 4.6% | 3.5% | 6.7% | |
 
 **The second row gained no throughput that I could see**, though the work that it removed is gone from the profile. The machine's load moved more than the code did.
-The steps were not timed one by one on a quiet machine; [speed.md](speed.md) has their sum.
+The steps were not timed one by one on a quiet machine; [speed-earlier.md](speed-earlier.md) has their sum.
 
 ## The price
 
@@ -72,3 +72,5 @@ might give both; they were not tried. And this was not the only cause of falling
 Requests still waited over 100 ms under Shenandoah, so pauses were not what made them wait, as I had been sure. Nodes keep G1 with those two settings. Pretouching is left out, since it delays a restart.
 So **the table does not show what nodes run**. Without pretouching, six runs at other loads had longest pauses of 56, 27, 23, 81, 30 and 53 ms, the last three on a host that was short of CPU.
 What did turn up, by reading Netty: an event loop runs all its tasks, and the tasks that those add, before it looks at its sockets. A lane that always had more to do did not read from its clients.
+
+**Since then** lanes are no longer paced, arrivals go in stages, the storage threads are gone, and the heap is touched beforehand: see [beats.md](beats.md).

@@ -1,57 +1,81 @@
-# Speed against the first version
+# Speed against the first version and Ignite
 
-**The floor of 40,000 transfers a second is missed by about seven times.** The ledger now holds 5,800 a second within the limits, where the [first version](first-version.md) just
-missed them, and 9,700 just outside. That is a small gain for the work in [one-core.md](one-core.md) and [resends.md](resends.md). It is larger with uniform keys, where the old
-version falls seconds behind at 20,000 and the new one does not.
+**The floor of 40,000 transfers a second is missed.** With default settings the ledger holds 5,800 a second within the limits in every run, and 9,700 in one of three. It keeps up with 29,000, outside the limits, where the
+first version falls seconds behind at 10,000. One AMD EPYC virtual machine with 32 cores and nothing else running; 256 shards × 3 in 12 processes; Zipf 0.99. Every audit passed.
 
-## Figures
+## Against the others
 
-`first-version` against 8839743, alternately, three runs each. One AMD EPYC virtual machine with 32 cores and nothing else running; 256 shards × 3 in 12 processes; a million
-accounts; default settings. Each version used its own load generator. Every audit passed. **These are runs of 10 to 15 s**, not ten minutes on 100 million keys.
+`benchmarks/rates` at 1a2e2a0, alternately, three runs each; [every row](../benchmarks/data/rates.csv) is on file. **Steps of 10 s on a million accounts.** A star marks a run within all the limits, which include the hottest accounts.
+The ladders of Ignite were `ignite=500,1000,2000,3000 ignite-batched=2000,4000,8000,15000`. It was [tuned on eight cores only](ignite.md).
 
-```
-./piecewise up --dir D --nodes 12 --shards 256
-./piecewise bench --dir D --rate 6000 --warm-up 35s --time 15s
-./piecewise bench --dir D --rate 10000 --warm-up 4s --time 12s --reuse
-./piecewise bench --dir D --rate 20000 --zipf 0 --warm-up 4s --time 10s --reuse
-```
+| | Offered | p99, ms |
+|---|---|---|
+| Now | 6,000 | 18\* / 22\* / 18\* |
+| | 10,000 | 39\* / 57 / 49 |
+| | 15,000 | 52 / 124 / 65 |
+| | 20,000 | 46 / 65 / 217 |
+| | 30,000 | 127 / 122 / 178 |
+| | 42,000 | 9,880 / 9,208 / 9,683 |
+| `first-version` | 3,000 | 19\* / 23\* / 16\* |
+| | 6,000 | 64 / 43 / 36\* |
+| | 10,000 | 12,394 / 8,757 / 11,387 |
+| Ignite | 1,000 | 22\* / 18\* / 20\* |
+| | 2,000 | 6,521 / 3,348 / 4,657 |
+| Ignite, with many transfers in one transaction | 8,000 | 47\* / 38\* / 35\* |
+| | 15,000 | 179 / 147 / 218 |
 
-| Offered | Version | p50 ms | p99 | p99 of the worst hot account | CPU µs a commit | Within the limits |
-|---|---|---|---|---|---|---|
-| 6,000, Zipf 0.99 | First | 2,753 / 4.2 / 4.1 | 14,770 / 56 / 54 | ∞ / 70 / 69 | 3,806 / 3,151 / 3,170 | 0 of 3 |
-| | Now | 4.9 / 4.0 / 4.0 | 27 / 36 / 32 | 34 / 48 / 42 | 2,986 / 3,149 / 3,103 | 3 of 3 |
-| 10,000, Zipf 0.99 | First | 2,781 / 5.6 / 7.3 | 12,206 / 65 / 94 | 14,451 / 82 / 112 | 2,844 / 2,088 / 2,161 | 0 of 3 |
-| | Now | 7.7 / 6.5 / 5.9 | 54 / 73 / 48 | 70 / 108 / 62 | 2,012 / 2,024 / 2,002 | 0 of 3 |
-| 20,000, uniform | First | 109 / 991 / 907 | 5,042 / 6,373 / 5,083 | | 1,468 / 1,418 / 1,368 | 0 of 3 |
-| | Now | 15 / 13 / 13 | 67 / 136 / 221 | | 1,108 / 1,119 / 1,114 | 0 of 3 |
+So **batched Ignite held 8,000 in every run, a rate at which we have no such result.** In an earlier comparison the first version did better at 10,000 (65 and 94 ms, and once 12 s), after a longer warm-up.
 
-The host was short of CPU during the old version's first run, so that one says little.
+## The tail is the disk
 
-**A loss at 12,000 is not ruled out.** The first version once held that for 15 s, with a p99 of 60 to 199 ms, after two minutes of load. On the way here, before the gate, all six runs at 12,000
-fell seconds behind, after 35 to 40 s of warming up. The final code was not run at that rate.
+Single runs at e72caaa from here on. The run with slow syncs and links had a *better* tail than any without. So, on one machine, one after the other, in steps of 12 s:
 
-## What limits it
+| Offered | p99 ms, and the worst hot account's | CPU µs | With `--sync-delay 1500` | CPU µs |
+|---|---|---|---|---|
+| 10,000 | 48, 80 | 1,662 | **24, 34**\* | 1,341 |
+| 15,000 | 81, 89 | 1,156 | **33, 43**\* | 1,016 |
+| 20,000 | 97, 132 | 958 | **37, 48**\* | 863 |
 
-From single exploratory runs on such machines.
+My reading, not yet confirmed at the device: twelve logs that each sync as fast as they can ask more of one virtual disk than it gives steadily. **A least time between a busy log's syncs is the next change to make.**
+It was found too late to be built and put through the tests and the audit, so the defaults, and all other figures here, are without it.
 
-1. **A sync takes 3 to 8 ms**, from a lane's request to its answer, with twelve logs on one virtual disk that has one queue. (That host was short of CPU too. One writer alone takes 0.3 ms.)
-   It is the largest part of a round, and I measured it last, having assumed that CPU was the limit.
-2. **Hot keys turn a round into four to nine** ([resends.md](resends.md)). So at Zipf 0.99 waits pass 100 ms while the event loops are half idle. Every run that offered 14,000 or
-   16,000 fell behind, and all but one were still behind at their end. With uniform keys, one run held 24,000 with a p99 of 69 ms.
-3. **Past 100 ms clients resend**, and resend 5 ms after each refusal. That reached 400,000 refusals a second ([overload.md](overload.md)).
-4. **CPU comes next.** The nodes use 17 to 22 cores at any of these rates, because threads that are not full take small turns. Three nodes with 16 shards, confined to four cores, peaked at 7,800 to 13,700 a second, for 420 to 540 µs a commit
-   (200,000 accounts; [overload.md](overload.md)). So the code is cheap enough once its batches are full, and spreading a load thinly over threads, sockets and logs is what costs.
+## The other targets
 
-One event loop a node fell behind at 20,000 uniform transfers a second in every run; two did not, so three processors now get two. Pacing of 0, 0.4 and 1 ms could not be told apart, since all three
-runs fell behind. It is kept on the first version's measurement of its CPU alone, and should be decided again once syncs are quicker.
+| | Result |
+|---|---|
+| 100 million keys, 10 minutes, 10,500 offered | **Outside the limits:** p50 8.6, p99 76, p99.9 145 ms; 12 of 60 windows within. 1,514 µs and 13.6 KB written a commit; 1,551 MiB at most for a node; no elections |
+| 100 million keys, steps of 10 s | p99 49 ms at 20,000 (70 for a hot account), 261 at 30,000, 6,468 at 42,000 |
+| 2 ms on each sync and a 1 ms round trip | Within the limits at 10,000 (p99 32 ms), outside at 20,000 (62) |
+| [An hour](hour.md) | On separate machines at 22,000: no decay in rate or CPU, but outside the limits |
+
+Stalls were measured **at 15,000 a second, not 40,000**, with `bench --fault`. The p99 is near 50 ms at that rate anyway, and for no kind of fault did it return within 2 s and stay.
+
+| Fault | Floor, ms | Stalls |
+|---|---|---|
+| Leader killed | 500 | 194, 257, 229, 345, 317, 231, 499, **588, 575**, 202. The victim's return counts too |
+| Coordinator killed | 250 | 122, 108 |
+| Pause; cut-off | 1,000 | 438, 463; 694, 997 |
+| Split; move | 500 | 159, 156; 173, 203 |
+
+Other traffic, at 10,000 a second for 6 s each, on one cluster in this order. Waits in ms, p50 / p99:
+
+| `--traffic` | Transfers | Beside them |
+|---|---|---|
+| uniform | 9 / 48 | |
+| one-key | **1,109 / 6,451** | |
+| moving | 11 / 71 | |
+| hot-reads | 15 / 102 | |
+| bursts | 18 / 520 | |
+| wide | 9 / 61 | 24 / 98 and 13 / 89 |
+| watch | 11 / 90 | A whole loop **1,381 / 4,227** |
+| large | 9 / 148 | 12 / 51 and 13 / 26 |
+| stock | 29 / 184 | `MULTI`/`EXEC` 18 / 236 |
+
+One key in every transfer does not keep up at that rate, and `WATCH` loops nearly starve. At 7,500 a second, before this work, they had a p99 of 56 and 269 ms ([overload.md](overload.md)), so **either may be a regression.**
 
 ## To try next, in this order
 
-- **Quicker syncs.** Twelve writers of 8 KiB blocks, on a busy machine, two runs: 1.65 and 1.69 ms for a growing file, as now; 1.48 and 1.07 ms for one written beforehand; 0.98 and 0.95 ms with direct I/O as well.
-- Reads that rank first but let adds pass for a while, with wounds that cost one message.
-- Joining the copies of an id, and not reading from a connection that is being refused.
-- Keeping votes out of RocksDB: they are three of a transfer's seven rows, and live for a minute.
-
-## Not done
-
-100 million keys; ten minutes; an hour; slow syncs and links; stalls after faults at high load; the comparison with Ignite; and building both ways of gathering votes, of reading, and of suspecting a leader.
+1. Space out a busy log's syncs, and measure everything again.
+2. Find what holds up one key and `WATCH`; the new [gate](draining.md) is the first suspect.
+3. A limit on a shard's writes in flight (76fe428). It was dropped in favour of lingering, which [then lost](beats.md).
+4. Fewer reads of RocksDB for fresh ids, a generated codec, and fewer objects in the participant. [beats.md](beats.md) has where the time goes.
