@@ -22,18 +22,18 @@ Its host was at times short of CPU, and the p99 of two like runs differed twofol
 | Letting the compiler bet on branches | Perhaps a tenth cheaper, but it recompiled as the load rose, and the p99 went to 451 ms at 26,000 |
 | One event loop a node | 393 µs on the loops against 564, and a p99 of 292 ms against 32. The busiest loop saturates |
 | Pinning the loops to cores | No cheaper. Twice the cluster collapsed when they were pinned under load, and I did not find out why |
-| Log files written beforehand, or with direct I/O | Twelve writers alone, on another machine: a median sync of 1.2 ms as now, 0.8 ms with either. Not built, since files are reused after a minute or two |
+| Log files written beforehand, or with direct I/O | Twelve writers alone, on another machine: a median sync of 1.2 ms as now, 0.8 ms with either. Not built, since files are reused once the log is first cut |
 
 The last five were flags or scratch programs, and have no commits.
 
 ## Where a commit's CPU goes
 
-At 28,000 a second, Zipf 0.99 and a million accounts, by the threads' own clocks: event loops 439 µs, the network 120, the log's writer 62, writing tables 41, compiler and collector 15; and about 45 in the load generator.
-Of the loops' samples, the participant has a fifth, the codec a seventh, the disks an eighth, the kernel a sixth, and the lane, the coordinator and replication 5 to 8% each. A hundred million accounts added about 130 µs to the loops.
+At 28,000 a second, Zipf 0.99 and a million accounts, by the threads' own clocks: event loops 439 µs, the network 120, the log's writer 62, writing tables 33, compiler and collector 15; and about 45 in the load generator.
+Of the loops' samples, the participant has about a fifth, the codec a sixth, the disks a seventh, the kernel an eighth, and the lane, the coordinator and replication 6 to 9% each. A hundred million accounts added about 130 µs to the loops.
 The nodes use about 20 cores at any rate from 17,000 to 34,000, and committed about 40,700 a second when swamped. So that is the limit of this design on 32 cores, with no slack.
 
 ## Wrong guesses
 
-- **That the tail was CPU, and then that it was hot keys.** With uniform keys at 10,000 a second the p99 was still 48 ms, on a median of 9. Making each sync *slower* cured it: see [speed.md](speed.md).
+- **That the tail was CPU, and then that it was hot keys.** With uniform keys at 10,000 a second the p99 was still 48 ms, on a median of 9. In one pair of runs on the ledger, making each sync *slower* halved it: see [speed.md](speed.md).
   A run with syncs 2 ms apart had shown as much two hours earlier, and I credited the beat.
 - That fuller turns would be cheaper turns. Doubling the beat left the loops' cost where it was.

@@ -26,7 +26,7 @@ The ladders of Ignite were `ignite=500,1000,2000,3000 ignite-batched=2000,4000,8
 
 So **batched Ignite held 8,000 in every run, a rate at which we have no such result.** In an earlier comparison the first version did better at 10,000 (65 and 94 ms, and once 12 s), after a longer warm-up.
 
-## The tail is the disk
+## The tail seems to be the disk
 
 Single runs at e72caaa from here on. The run with slow syncs and links had a *better* tail than any without. So, on one machine, one after the other, in steps of 12 s:
 
