@@ -88,3 +88,8 @@ Several seeds on 8 cores each stood in for 32 cores, and were stopped at the fir
 | Checks run | 0 | 17 | 16 | 20 | 27 | 39 | 55 | 154 |
 
 The participant has no slack on 8 cores. Running four checks abreast, as one alone leaves cores idle, had taken its checks from 83 s to 71 s, and replication's from 70 s to 61 s.
+
+## Bugs without a schedule
+
+67 patches have a hand-made schedule, and those alone meet the catalogue's quotas. Another 26 patches to code have none, so only a search or an audit says that they break anything.
+The figures above count those that the checker can reach.

@@ -69,3 +69,9 @@ Another independent review read these in the same way, with the later edits to t
 - `whole.huge.promises` began by demanding an election, and now only 50 messages in flight. Nothing demands that it commit anything, so its pass says little.
 - The whole-system checks and the hand-made schedules hold nothing back from an understudy. Only replication's own checks do.
 - The search did not find `answer-to-an-earlier-roll-call` again, in 40,916 runs. Only its trace guards it.
+
+## Changes that no second reader has judged
+
+- The checks that nothing waits for a timer left the default plan after one objected to a harmless change. The tests still run them ([campaign.md](campaign.md)).
+- A search for starting states that finds none now gets four spare timers, which is looser.
+- `CoordinatorTest.workBeyondTheLimitIsRefused` now meets a shard's limit first, and so no longer tests the total bound.
