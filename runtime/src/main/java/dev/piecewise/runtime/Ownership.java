@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
  */
 record Ownership(Path folder, String owner) {
   private static final List<String> FILES = List.of("owner", "owner.copy");
-  private static final String FORMAT = "format 2, ";
+  private static final String FORMAT = "format 3, ";
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
   private static final int MOST_BYTES = 8 << 10;
 

@@ -10,7 +10,7 @@ import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.net.Outbox;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.server.node.RecordingPlan;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ class AbsurdPeerTest implements Network.Listener {
     var home = new InetSocketAddress("127.0.9.66", 0);
     var settings =
         new Network.Settings(config.identity(), 66, home, Duration.ofSeconds(60), Duration.ZERO);
-    try (var stranger = new Network(settings, Codec.of(Replication.INTERFACES, List.of()), this)) {
+    try (var stranger = new Network(settings, RecordingPlan.codec(), this)) {
       try (var client = cluster.connect(0)) {
         client.call("SET", "kept", "yes");
       }

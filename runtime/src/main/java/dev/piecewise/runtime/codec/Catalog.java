@@ -11,7 +11,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.zip.CRC32C;
 
 /** Every type reachable from the registered ones, with its number and shape. Fixed once built. */
 final class Catalog {
@@ -32,17 +30,25 @@ final class Catalog {
   private final IntObjectMap<Entry> byNumber = new IntObjectHashMap<>();
   private final Set<Class<?>> expanded = new HashSet<>();
   private final SortedSet<String> facts = new TreeSet<>();
+  private final TypeNumbers numbers;
 
-  Catalog(Collection<? extends Interface<?>> interfaces, Collection<? extends Class<?>> types) {
+  Catalog(
+      Collection<? extends Interface<?>> interfaces,
+      Collection<? extends Class<?>> types,
+      TypeNumbers numbers) {
+    this.numbers = numbers;
     for (Scalar scalar : Scalar.values()) {
       add(scalar.type(), scalar);
+      facts.add("#%d is %s".formatted(numbers.of(scalar.type()), scalar.spelling()));
     }
     var any = new OpenShape(this, Object.class);
     for (Kind kind : List.of(Kind.LIST, Kind.SET, Kind.MAP, Kind.OPTIONAL)) {
       add(kind.type, new ContainerShape(kind, any, any));
+      facts.add("#%d is %s".formatted(numbers.of(kind.type), kind.type.getSimpleName()));
     }
     var references = new RefShape();
     add(Ref.class, references);
+    facts.add("#%d is Ref".formatted(numbers.of(Ref.class)));
     shapeOf(Envelope.class);
     for (Interface<?> face : interfaces) {
       references.register(face);
@@ -87,6 +93,10 @@ final class Catalog {
 
   List<String> facts() {
     return List.copyOf(facts);
+  }
+
+  Set<Class<?>> types() {
+    return Set.copyOf(byType.keySet());
   }
 
   private Shape shapeOf(Type type) {
@@ -135,9 +145,9 @@ final class Catalog {
   }
 
   private Shape addRecord(Class<?> type) {
-    var shape = new RecordShape(type);
+    var shape = new RecordShape(type, numbers.of(type));
     add(type, shape);
-    facts.add(type.getName());
+    facts.add(shape.spelling());
     var parts = new ArrayList<Shape>();
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
@@ -155,34 +165,27 @@ final class Catalog {
           component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
       facts.add(
           "%s %d %s: %s"
-              .formatted(type.getName(), Shape.FIRST_FIELD + i, component.getName(), spelling));
+              .formatted(shape.spelling(), Shape.FIRST_FIELD + i, component.getName(), spelling));
     }
     shape.define(parts);
     return shape;
   }
 
   private Shape addEnum(Class<?> type) {
-    List<?> constants = List.of(type.getEnumConstants());
-    var shape = new EnumShape(type.getName(), constants);
+    var shape = new EnumShape(type, numbers);
     add(type, shape);
-    for (int i = 0; i < constants.size(); i++) {
-      facts.add("%s %d %s".formatted(type.getName(), i, ((Enum<?>) constants.get(i)).name()));
+    for (Object constant : type.getEnumConstants()) {
+      facts.add("%s constant %d".formatted(shape.spelling(), numbers.of((Enum<?>) constant)));
     }
     return shape;
   }
 
   private void add(Class<?> type, Shape shape) {
-    var entry = new Entry(type, numberOf(type), shape);
+    var entry = new Entry(type, numbers.of(type), shape);
     Entry other = byNumber.put(entry.number(), entry);
     if (other != null) {
-      throw new IllegalArgumentException(type + " and " + other.type() + " clash: rename one");
+      throw new IllegalArgumentException(type + " and " + other.type() + " have the same number");
     }
     byType.put(type, entry);
-  }
-
-  private static int numberOf(Class<?> type) {
-    var checksum = new CRC32C();
-    checksum.update(type.getName().getBytes(StandardCharsets.UTF_8));
-    return (int) checksum.getValue();
   }
 }

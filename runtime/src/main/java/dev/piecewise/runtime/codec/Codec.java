@@ -7,15 +7,17 @@ import dev.piecewise.machine.Ref;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Encodes the values that are reachable from some registered types, and nothing else. Bytes from
  * outside can only select among those types: they never name a class to load. Thread-safe.
  *
- * <p>A record's components are numbered by position, and its type is known by a hash of its name.
- * So it is compatible to add a type, to append an enum constant, or to append a component, which
- * reads as zero or null from older bytes and is skipped by older readers. Anything else is not, and
- * {@link #breaks} tells a test so.
+ * <p>A record's components are numbered by position. Types and enum constants have the {@link
+ * TypeNumbers} that the codec is given. So it is compatible to add a type or a constant, or to
+ * append a component, which reads as zero or null from older bytes and is skipped by older readers.
+ * With a {@link TypeTable}, so is a rename. Anything else is not, and {@link #breaks} tells a test
+ * so.
  */
 public final class Codec {
   /** Two bytes can ask for an object, so a value's size alone does not bound the heap it takes. */
@@ -42,8 +44,21 @@ public final class Codec {
    * @throws IllegalArgumentException if something reachable is not a value
    */
   public static Codec of(
+      Collection<? extends Interface<?>> interfaces,
+      Collection<? extends Class<?>> types,
+      TypeNumbers numbers) {
+    return new Codec(new Catalog(interfaces, types, numbers));
+  }
+
+  /** A codec with {@link TypeNumbers#DERIVED} numbers, for tests and examples. */
+  public static Codec of(
       Collection<? extends Interface<?>> interfaces, Collection<? extends Class<?>> types) {
-    return new Codec(new Catalog(interfaces, types));
+    return of(interfaces, types, TypeNumbers.DERIVED);
+  }
+
+  /** Every type that has a number. */
+  public Set<Class<?>> types() {
+    return catalog.types();
   }
 
   /** An encoder for the use of one thread. */

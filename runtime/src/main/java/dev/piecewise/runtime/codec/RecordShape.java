@@ -25,6 +25,7 @@ import java.util.List;
  */
 final class RecordShape implements Shape {
   private final Class<?> type;
+  private final int number;
   private final RecordComponent[] components;
 
   /** From (out, record) to nothing. */
@@ -33,7 +34,8 @@ final class RecordShape implements Shape {
   /** From (in, depth) to the record. */
   private MethodHandle reader;
 
-  RecordShape(Class<?> type) {
+  RecordShape(Class<?> type, int number) {
+    this.number = number;
     this.type = type;
     this.components = type.getRecordComponents();
   }
@@ -74,7 +76,7 @@ final class RecordShape implements Shape {
 
   @Override
   public String spelling() {
-    return type.getName();
+    return "#" + number;
   }
 
   @Override

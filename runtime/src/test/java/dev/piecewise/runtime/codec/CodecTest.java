@@ -133,7 +133,8 @@ class CodecTest {
 
     List<String> swapped =
         pinned.stream().map(fact -> fact.replace(" 2 first", " 3 first")).toList();
-    assertThat(CODEC.breaks(swapped)).containsExactly(Pair.class.getName() + " 3 first: long");
+    assertThat(CODEC.breaks(swapped))
+        .containsExactly("#" + TypeNumbers.DERIVED.of(Pair.class) + " 3 first: long");
     assertThat(Codec.of(List.of(), List.of()).breaks(pinned)).hasSize(3);
   }
 

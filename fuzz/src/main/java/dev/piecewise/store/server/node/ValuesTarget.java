@@ -9,6 +9,7 @@ import dev.piecewise.runtime.codec.MalformedValue;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 
@@ -35,12 +36,13 @@ public final class ValuesTarget implements Target {
   }
 
   @Override
-  public List<byte[]> seeds() throws ClassNotFoundException {
+  public List<byte[]> seeds() {
     var any = new AnyValue(new Random(1), List.of(Log.REPLICA, Table.REPLICA));
     var seeds = new ArrayList<byte[]>();
-    for (String fact : codec.schema()) {
-      for (int example = 0; example < 3 && !fact.contains(" "); example++) {
-        any.of(Class.forName(fact)).map(codec::encode).ifPresent(seeds::add);
+    var types = codec.types().stream().sorted(Comparator.comparing(Class::getName)).toList();
+    for (Class<?> type : types) {
+      for (int example = 0; example < 3 && type.isRecord(); example++) {
+        any.of(type).map(codec::encode).ifPresent(seeds::add);
       }
     }
     return seeds;

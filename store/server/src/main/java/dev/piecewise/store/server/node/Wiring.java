@@ -6,6 +6,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Binding;
 import dev.piecewise.runtime.Storage;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.TypeTable;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
@@ -25,7 +26,11 @@ import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.table.TableReplica;
 import dev.piecewise.store.table.TableSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +44,7 @@ import java.util.stream.Stream;
  * components' classes meet.
  */
 final class Wiring {
+  private static final String TYPE_NUMBERS = "type-numbers.txt";
   private static final String SPLITTER = "splitter";
   private static final Duration WEIGHING_PERIOD = Duration.ofSeconds(2);
 
@@ -71,7 +77,18 @@ final class Wiring {
                 Participant.STORED,
                 Directory.STORED)
             .flatMap(List::stream)
-            .toList());
+            .toList(),
+        typeTable());
+  }
+
+  static TypeTable typeTable() {
+    try (InputStream table = Wiring.class.getResourceAsStream("/" + TYPE_NUMBERS)) {
+      return new TypeTable(
+          "store/server/src/main/resources/" + TYPE_NUMBERS,
+          new String(table.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** {@code network} is told where a node listens. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Folders outlive builds, so what a node stores and sends may grow but must not change. */
@@ -17,5 +18,13 @@ class SchemaTest {
     assertThat(Wiring.codec().breaks(Files.readAllLines(PINNED)))
         .as("facts that no longer hold. If no folder or peer relies on them, pin %s", current)
         .isEmpty();
+  }
+
+  @Test
+  void everyLineOfTheTypeTableNamesATypeInUse() {
+    var unused = new TreeSet<>(Wiring.typeTable().names());
+    Wiring.codec().types().forEach(type -> unused.remove(type.getName()));
+
+    assertThat(unused).as("types whose lines should now read 'NUMBER retired'").isEmpty();
   }
 }
