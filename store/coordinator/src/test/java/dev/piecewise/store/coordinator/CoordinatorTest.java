@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -139,13 +140,45 @@ class CoordinatorTest {
     assertThat(prepares.getLast().attempt().stamp()).isEqualTo(77);
   }
 
+  /** No shard answers. The keys are spread so thinly that no shard's own limit is met first. */
   @Test
   void workBeyondTheLimitIsRefused() {
-    Settings.Door door = Rig.SETTINGS.door();
-    for (int count = 0; count <= door.firstForAShard() + door.waitingSeats() * 3 / 4; count++) {
+    var wide = new Rig(ShardMap.even(Collections.nCopies(256, List.of(0, 1, 2))));
+    int offered = 100_000;
+    for (int count = 0; count < offered; count++) {
+      wide.ask(new Command.Run(List.of(new Op.Add(Bytes.of("key " + count), 1))));
+    }
+    int begun = wide.sent(Shard.Prepare.class).size();
+    assertThat(wide.answers).containsOnly(new Answer.TryAgain());
+    assertThat(begun).isBetween(1, 8_192);
+    assertThat(offered - begun - wide.answers.size()).as("requests that wait").isEqualTo(65_536);
+  }
+
+  /** A standing queue and prompt answers make the windows grow for as long as they are let. */
+  @Test
+  void noMoreThanTheLimitIsUnderWayHoweverFastShardsAnswer() {
+    var wide = new Rig(ShardMap.even(Collections.nCopies(256, List.of(0, 1, 2))));
+    var unanswered = new ArrayDeque<Shard.Prepare>();
+    int mostUnderWay = 0;
+    for (int count = 0; count < 100_000; count++) {
+      wide.ask(new Command.Run(List.of(new Op.Add(Bytes.of("key " + count), 1))));
+      if (count >= 20_000) {
+        Shard.Prepare oldest = unanswered.removeFirst();
+        wide.tell(new Shard.Voted(oldest.attempt(), oldest.part().slot(), YES));
+      }
+      unanswered.addAll(wide.sent(Shard.Prepare.class));
+      wide.sent.clear();
+      mostUnderWay = Math.max(mostUnderWay, unanswered.size());
+    }
+    assertThat(mostUnderWay).isEqualTo(8_192);
+  }
+
+  @Test
+  void aSilentShardDoesNotTakeAllTheRoomForWaiting() {
+    for (int count = 0; count < 65_536; count++) {
       rig.ask(TRANSFER);
     }
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.answers).containsOnly(new Answer.TryAgain());
   }
 
   @Test
