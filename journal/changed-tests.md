@@ -70,8 +70,15 @@ Another independent review read these in the same way, with the later edits to t
 - The whole-system checks and the hand-made schedules hold nothing back from an understudy. Only replication's own checks do.
 - The search did not find `answer-to-an-earlier-roll-call` again, in 40,916 runs. Only its trace guards it.
 
-## Changes that no second reader has judged
+## Three changes that a later review judged
 
-- The checks that nothing waits for a timer left the default plan after one objected to a harmless change. The tests still run them ([campaign.md](campaign.md)).
-- A search for starting states that finds none now gets four spare timers, which is looser.
-- `CoordinatorTest.workBeyondTheLimitIsRefused` now meets a shard's limit first, and so no longer tests the total bound.
+| Change | Ruling | Now |
+|---|---|---|
+| The checks that nothing waits for a timer left the default plan, after one objected to a harmless change | Accepted | The tests still run them ([campaign.md](campaign.md)) |
+| A search for starting states that found none was given four spare timers | Rejected: the engine overrode a declared bound, and the result did not say so | The engine keeps to the declared bounds |
+| `CoordinatorTest.workBeyondTheLimitIsRefused` copied the admission formula, and met one shard's limit first | Rejected: nothing asserted production's totals | It spreads its requests over 256 shards, and demands that exactly 65,536 wait. A second test demands that 8,192 are under way at most, and that this is reached. A third keeps the case of one silent shard, without the formula |
+
+Without the spare timers, all 31 staged checks of the store found all their starting states, with each of three seeds. So no check needed them on the
+unchanged code. The harmless patch `clearance-waits-for-a-beat` did: with it, a log is founded only after a heartbeat, and the searches for a founded log failed.
+That one search, `Group.onceFounded`, now declares four timers, and finds its state with and without the patch. The three exhaustive searches that we compared visit
+the same number of states from there as before.

@@ -41,7 +41,7 @@ that one check's model depends on, and that looked like 699 finds.
 Giving the last answers of the previous bout, in place of any, lost: 6 finds against 11. A dozen other sets of JVM flags gained nothing that
 showed. The first compiler alone was as good for 8 s, and half as good for 30. The profile is now flat.
 
-Three changes have no figure. A check whose runs are long gets up to three shares of the time. A search for starts that fails gets four timers,
+Three changes have no figure. A check whose runs are long gets up to three shares of the time. A search for starts that failed got four timers ([since undone](changed-tests.md)),
 since one patch left the founding to a heartbeat, and half of replication's checks then never began. And a stall is judged by three walks, not eight.
 The components' progress checks state their patience, so a livelock with a rising counter is a violation there; without one it stays undecided.
 

@@ -21,9 +21,12 @@ record Group(
     return new Group(List.of(0, 1, 2), List.of(), Replicas.TINY, demand);
   }
 
-  /** Begins a search where the first leader reigns, with all of its budgets unspent. */
+  /**
+   * Begins a search where the first leader reigns, with all of its budgets unspent. The way there
+   * may take a few timers, since nothing promises that a founding needs no heartbeat.
+   */
   static Search onceFounded(Search search) {
-    Search founding = Search.deep(Bounds.standard().timers(0), 10_000, 300);
+    Search founding = Search.deep(Bounds.standard().timers(4), 10_000, 300);
     return search.from("the log is founded", States::isFounded, founding, 1);
   }
 
