@@ -14,6 +14,7 @@ import dev.piecewise.cli.cluster.DrainCommand;
 import dev.piecewise.cli.cluster.LocateCommand;
 import dev.piecewise.cli.cluster.MoveCommand;
 import dev.piecewise.cli.cluster.NodeCommand;
+import dev.piecewise.cli.cluster.RemoveCommand;
 import dev.piecewise.cli.cluster.SplitCommand;
 import dev.piecewise.cli.cluster.StartCommand;
 import dev.piecewise.cli.cluster.StatusCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       SplitCommand.class,
       MoveCommand.class,
       DrainCommand.class,
+      RemoveCommand.class,
       AddCommand.class,
       BenchCommand.class,
       BenchIgniteCommand.class,

@@ -99,6 +99,10 @@ public final class NodeSettings {
     return this;
   }
 
+  public Consumer<Throwable> onFailure() {
+    return onFailure;
+  }
+
   /**
    * Whether other nodes have copies of all that this one stores. If so, a damaged store is set
    * aside, and its machines start on empty disks. If not, it is left alone and the start refused.

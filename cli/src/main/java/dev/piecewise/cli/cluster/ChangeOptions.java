@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +35,10 @@ final class ChangeOptions {
 
   @Option(names = "--json", description = "Prints the outcome as one JSON document.")
   private boolean json;
+
+  Optional<LocalCluster> local() {
+    return target.local();
+  }
 
   /** Returns once the change has been made, and says so. */
   int make(List<?> words, Function<Ruling, String> sentence) throws InterruptedException {

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** The flags with which a node on a real machine enters a running cluster. */
@@ -59,10 +58,7 @@ final class Joining {
 
   Optional<Integer> idIn(ClusterConfig config) {
     Address peer = self().peer();
-    return IntStream.range(0, config.nodes().size())
-        .filter(id -> config.node(id).peer().equals(peer))
-        .boxed()
-        .findFirst();
+    return config.ids().stream().filter(id -> config.node(id).peer().equals(peer)).findFirst();
   }
 
   private ClusterConfig.Member self() {

@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         Ports.requireFree(cluster.config.nodes());
         Folders.writeConfig(folder.configFile(), cluster.config);
       }
-      cluster.launch(cluster.ids(), List.of());
+      cluster.launch(cluster.config.ids(), List.of());
       cluster.awaitServing();
       return cluster;
     }
@@ -110,7 +111,25 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   /** Starts one node on whatever its folder holds, and returns once it answers. */
   public void start(int id, String... flags) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      launch(List.of(id), List.of(flags));
+      if (config.node(id).removed() || !launch(List.of(id), List.of(flags))) {
+        throw new Exit(Exit.BAD_INPUT, "node " + id + " has been removed from the cluster.");
+      }
+    }
+  }
+
+  /** Notes that the directory has removed a node, so that it is not started again. */
+  public void recordRemoval(int id) throws IOException {
+    try (var _ = folder.lock()) {
+      markRemoved(id);
+    }
+  }
+
+  private void markRemoved(int id) throws IOException {
+    ClusterConfig stored = in(folder).config;
+    if (id < stored.nodes().size()) {
+      var nodes = new ArrayList<>(stored.nodes());
+      nodes.set(id, stored.node(id).asRemoved());
+      Folders.writeConfig(folder.configFile(), stored.withNodes(nodes));
     }
   }
 
@@ -135,6 +154,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     requireGone(ids);
   }
 
+  /** Removed nodes too, since their processes may not know it yet. */
   public List<Integer> ids() {
     return IntStream.range(0, config.nodes().size()).boxed().toList();
   }
@@ -177,26 +197,34 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     await(CATCH_UP_LIMIT, Status::allHealthy);
   }
 
-  /** Sees to it that these nodes answer. If one cannot start, stops those that it started. */
-  private void launch(List<Integer> ids, List<String> flags)
+  /**
+   * Sees to it that these nodes answer. If one cannot start, stops those that it started. Returns
+   * false if one stopped at once because it had been removed.
+   */
+  private boolean launch(List<Integer> ids, List<String> flags)
       throws IOException, InterruptedException {
     Map<Integer, Process> spawned = new HashMap<>();
     Instant deadline = Instant.now().plus(START_LIMIT);
     boolean launched = false;
     try {
-      List<Integer> silent = Survey.silentAmong(config, ids);
+      var wanted = new ArrayList<>(ids);
+      List<Integer> silent = Survey.silentAmong(config, wanted);
       while (!silent.isEmpty()) {
         for (int id : silent) {
-          keepStarting(id, flags, spawned);
+          if (!keepStarting(id, flags, spawned)) {
+            markRemoved(id);
+            wanted.remove(Integer.valueOf(id));
+          }
         }
         if (Instant.now().isAfter(deadline)) {
           throw new Exit(
               Exit.FAILED, "node " + silent.getFirst() + " runs but does not answer its clients.");
         }
         Thread.sleep(POLL);
-        silent = Survey.silentAmong(config, ids);
+        silent = Survey.silentAmong(config, wanted);
       }
       launched = true;
+      return wanted.equals(ids);
     } finally {
       if (!launched) {
         spawned.values().forEach(Process::destroyForcibly);
@@ -207,8 +235,11 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  /** A process that is not ours may be starting, paused or dying, so it is left to show which. */
-  private void keepStarting(int id, List<String> flags, Map<Integer, Process> spawned)
+  /**
+   * A process that is not ours may be starting, paused or dying, so it is left to show which.
+   * Returns false if ours has ended with success, as only a removed node's does.
+   */
+  private boolean keepStarting(int id, List<String> flags, Map<Integer, Process> spawned)
       throws IOException {
     var node = new NodeProcess(folder, id);
     Process ours = spawned.get(id);
@@ -216,11 +247,15 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       Ports.requireFree(List.of(config.node(id)));
       spawned.put(id, node.spawn(processorsForEach(), tenure, flags));
     } else if (ours != null && !ours.isAlive()) {
+      if (ours.exitValue() == Exit.HELD) {
+        return false;
+      }
       throw ours.exitValue() == Exit.BAD_INPUT
           ? new Exit(Exit.BAD_INPUT, "node " + id + " cannot start: " + node.lastWords())
           : new Exit(
               Exit.FAILED, "node " + id + " died as it started: see " + folder.log(id) + ".");
     }
+    return true;
   }
 
   /** Each JVM sizes its pools by the processors it sees, and these share one machine. */

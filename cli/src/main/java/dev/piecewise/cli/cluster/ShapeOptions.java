@@ -84,7 +84,8 @@ public final class ShapeOptions {
     var members = new ArrayList<ClusterConfig.Member>();
     for (ClusterConfig.Member was : before.nodes()) {
       var member = Ports.member(members.size(), firstPort, was.coordinatorOnly());
-      members.add(was.joined() ? member.asJoined() : member);
+      member = was.joined() ? member.asJoined() : member;
+      members.add(was.removed() ? member.asRemoved() : member);
     }
     return new ClusterConfig(
         before.name(), before.shards(), members, tuning.applyTo(before.tuning()));

@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,10 +50,11 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     askAll(given, idsFrom(0, given), patience, reports);
     Atlas atlas = latestAtlas(given, patience, reports);
     int known = given.nodes().size();
+    List<ClusterConfig.Member> listed = given.withRemovalsOf(atlas.config()).nodes();
     ClusterConfig config =
         given.withNodes(
-            Stream.concat(given.nodes().stream(), atlas.config().nodes().stream().skip(known))
-                .toList());
+            Stream.concat(listed.stream(), atlas.config().nodes().stream().skip(known)).toList());
+    reports.keySet().removeIf(id -> config.node(id).removed());
     askAll(config, idsFrom(known, config), patience, reports);
     return new Survey(config, atlas, reports);
   }
@@ -81,7 +81,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
   }
 
   private static List<Integer> idsFrom(int first, ClusterConfig config) {
-    return IntStream.range(first, config.nodes().size()).boxed().toList();
+    return config.ids().stream().filter(id -> id >= first).toList();
   }
 
   /** A stranger at a node's address counts as silence. */
@@ -116,7 +116,8 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
   /** As much as a client may know. */
   public Cluster forClients() {
     return new Cluster(
-        config.nodes().stream().map(member -> member.client().resolve()).toList(), atlas::shardOf);
+        config.ids().stream().map(id -> config.node(id).client().resolve()).toList(),
+        atlas::shardOf);
   }
 
   /** Asks only these nodes, so that no other one's silence costs time. */
@@ -143,7 +144,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
       }
     }
     return new Status(
-        IntStream.range(0, config.nodes().size()).mapToObj(id -> node(id, pidOf, dataOf)).toList(),
+        config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
         atlas.shards().stream()
             .map(shard -> shard(shard, byShard.getOrDefault(shard.id(), Map.of())))
             .toList(),
@@ -175,9 +176,10 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         .allMatch(
             shard -> {
               Health health = status.ownerOf(shard.first()).state();
-              return reports.keySet().containsAll(shard.replicas())
-                  ? health == Health.HEALTHY
-                  : health != Health.UNAVAILABLE;
+              boolean whole =
+                  reports.keySet().containsAll(shard.replicas())
+                      && shard.replicas().size() >= config.replicas();
+              return whole ? health == Health.HEALTHY : health != Health.UNAVAILABLE;
             });
   }
 
@@ -188,7 +190,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         .max(Comparator.comparing(node -> byNode.get(node).term()));
   }
 
-  private static Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
+  private Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
     Optional<Integer> leader = leaderAmong(byNode);
     long term = leader.map(node -> byNode.get(node).term()).orElse(-1L);
     // During a move, the chart cannot say which of the old and new replicas are the members.
@@ -197,9 +199,11 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
             .filter(node -> shard.moving() || shard.replicas().contains(node))
             .filter(node -> byNode.get(node).caughtUp() && byNode.get(node).term() == term)
             .count();
-    int members = shard.replicas().size();
+    // A member that was declared lost no longer counts towards a majority, but is still missed.
+    long voters = shard.replicas().stream().filter(node -> !config.node(node).removed()).count();
+    int members = Math.max(shard.replicas().size(), config.replicas());
     Health health;
-    if (2 * counting <= members) {
+    if (2 * counting <= voters) {
       health = Health.UNAVAILABLE;
     } else if (shard.moving()) {
       health = Health.MOVING;

@@ -32,9 +32,9 @@ public final class UpCommand implements Callable<Integer> {
         .printf(
             "%d shards serve on %d nodes, from %s.%nTry: redis-cli -p %d%n",
             cluster.survey().atlas().shards().size(),
-            config.nodes().size(),
+            config.ids().size(),
             cluster.folder().path(),
-            config.node(0).client().port());
+            config.node(config.ids().getFirst()).client().port());
     return Exit.HELD;
   }
 }

@@ -72,6 +72,7 @@ final class Clerk {
       case Change.Unpin(int shard) -> pin(group(shard), false);
       case Change.Drain(int node) -> assign(node, Role.DRAINED);
       case Change.Undrain(int node) -> assign(node, Role.HOLDER);
+      case Change.Remove(int node) -> remove(node);
       case Change.Join join -> join(join);
     };
   }
@@ -92,7 +93,7 @@ final class Clerk {
     }
     Loads loads = loads();
     Optional<List<Integer>> founders = loads.mend(parent.members(), loads.free()::contains);
-    if (founders.isEmpty()) {
+    if (founders.isEmpty() || founders.get().size() < loads.groupSize()) {
       return refusal(Reason.TOO_FEW_NODES, loads.groupSize());
     }
     // A shard is split because it is busy, so the halves get different leaders.
@@ -108,6 +109,8 @@ final class Clerk {
       Role role = chart().member(node).map(Member::role).orElse(null);
       if (role == null) {
         return refusal(Reason.NO_SUCH_NODE, node);
+      } else if (role == Role.REMOVED) {
+        return refusal(Reason.NODE_REMOVED, node);
       } else if (role != Role.HOLDER) {
         return refusal(role == Role.DRAINED ? Reason.NODE_DRAINED : Reason.HOLDS_NO_SHARDS, node);
       }
@@ -147,7 +150,9 @@ final class Clerk {
     Member member = chart().member(node).orElse(null);
     if (member == null) {
       return refusal(Reason.NO_SUCH_NODE, node);
-    } else if (member.role() == Role.COORDINATOR_ONLY) {
+    } else if (member.role() == Role.REMOVED && role == Role.HOLDER) {
+      return refusal(Reason.NODE_REMOVED, node);
+    } else if (member.role() == Role.REMOVED || member.role() == Role.COORDINATOR_ONLY) {
       return DONE;
     }
     if (member.role() != role) {
@@ -161,9 +166,23 @@ final class Clerk {
     return role == Role.DRAINED ? new Begun(Optional.empty()) : DONE;
   }
 
+  private Ruling remove(int node) {
+    Member member = chart().member(node).orElse(null);
+    if (member == null) {
+      return refusal(Reason.NO_SUCH_NODE, node);
+    } else if (member.role() == Role.REMOVED) {
+      return DONE;
+    } else if (member.role() == Role.HOLDER || chart().hasReplicasOn(node)) {
+      return refusal(Reason.NOT_DRAINED, node);
+    }
+    register.putMember(node, member.addresses(), Role.REMOVED);
+    return DONE;
+  }
+
   private Ruling join(Change.Join join) {
     for (Member member : chart().members()) {
-      if (member.addresses().peer().equals(join.addresses().peer())) {
+      if (member.role() != Role.REMOVED
+          && member.addresses().peer().equals(join.addresses().peer())) {
         return new Ended(new Outcome.Joined(member.id()));
       }
     }

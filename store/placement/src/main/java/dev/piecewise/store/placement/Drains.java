@@ -13,9 +13,9 @@ final class Drains {
     Chart chart = register.draft();
     for (Receipt receipt : register.open()) {
       if (receipt.change() instanceof Change.Drain(int node)) {
-        if (chart.member(node).orElseThrow().role() != Member.Role.DRAINED) {
+        if (chart.member(node).orElseThrow().role() == Member.Role.HOLDER) {
           register.end(receipt, new Outcome.RolledBack());
-        } else if (chart.groups().stream().noneMatch(group -> group.hosts().contains(node))) {
+        } else if (chart.isRemoved(node) || !chart.hasReplicasOn(node)) {
           register.end(receipt, new Outcome.Done());
         }
       }

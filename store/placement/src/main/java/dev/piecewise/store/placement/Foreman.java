@@ -46,7 +46,7 @@ final class Foreman {
   }
 
   private void order(Group group, Context context) {
-    if (group.task().isEmpty()) {
+    if (group.task().isEmpty() || isAimedAtTheRemoved(group)) {
       return;
     }
     Ref<Resharding.Report> self = context.self(Resharding.DIRECTOR);
@@ -60,11 +60,17 @@ final class Foreman {
       case Group.Receiving(int parent, int at) ->
           tell(
               register.committed().group(parent).orElseThrow(),
-              2 * group.members().stream().filter(roll::isDead).count() < group.members().size()
+              roll.maySurvive(group.members())
                   ? new Resharding.Split(group.epoch(), at, group.owner(), self)
                   : new Resharding.CallOff(group.epoch(), self),
               context);
     }
+  }
+
+  /** Such a move is about to be aimed anew, and its order would bring back a lost member. */
+  private boolean isAimedAtTheRemoved(Group group) {
+    return group.task().orElse(null) instanceof Group.Moving moving
+        && moving.to().stream().anyMatch(register.draft()::isRemoved);
   }
 
   /** A guest may still have a replica from an earlier stay, which its host is about to erase. */

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 
 /** How many replicas and leaders each node will have once the tasks in a chart are done. */
 final class Loads {
+  private final Chart chart;
   private final int[] replicas;
   private final int[] leaders;
   private final int[] arriving;
@@ -21,6 +22,7 @@ final class Loads {
 
   /** The directory's group is small and idle, so it weighs nothing. */
   Loads(Chart chart, IntPredicate usable, int wantedReplicas) {
+    this.chart = chart;
     int nodes = chart.members().size();
     replicas = new int[nodes];
     leaders = new int[nodes];
@@ -36,7 +38,10 @@ final class Loads {
       }
     }
     long holders =
-        chart.members().stream().filter(it -> it.role() != Member.Role.COORDINATOR_ONLY).count();
+        chart.members().stream()
+            .map(Member::role)
+            .filter(role -> role == Member.Role.HOLDER || role == Member.Role.DRAINED)
+            .count();
     groupSize = (int) Math.min(wantedReplicas, holders);
     free =
         chart.members().stream()
@@ -74,10 +79,12 @@ final class Loads {
   }
 
   /**
-   * A full set of members: these, with a spare in the place of each that may not stay. Empty if
-   * there are too few spares.
+   * These members without the removed ones, with a spare in the place of each that may not stay,
+   * and then with as many more spares as there are, up to the size of a group. Empty if one that
+   * may not stay cannot be replaced, or if no node is left.
    */
-  Optional<List<Integer>> mend(List<Integer> members, IntPredicate mayStay) {
+  Optional<List<Integer>> mend(List<Integer> listed, IntPredicate mayStay) {
+    List<Integer> members = chart.remaining(listed);
     var taken = new ArrayList<>(members);
     var mended = new ArrayList<Integer>();
     for (int place = 0; place < Math.max(groupSize, members.size()); place++) {
@@ -86,12 +93,12 @@ final class Loads {
         continue;
       }
       Optional<Integer> spare = spareBesides(taken);
-      if (spare.isEmpty()) {
+      if (spare.isEmpty() && place < members.size()) {
         return Optional.empty();
       }
-      taken.add(spare.get());
-      mended.add(spare.get());
+      spare.ifPresent(taken::add);
+      spare.ifPresent(mended::add);
     }
-    return Optional.of(List.copyOf(mended));
+    return mended.isEmpty() ? Optional.empty() : Optional.of(List.copyOf(mended));
   }
 }

@@ -43,7 +43,7 @@ final class Planner {
     switch (change) {
       case Change.Split _, Change.Move _ -> keepCalm();
       case Change.Join _, Change.Undrain _, Change.Unpin _ -> calm = 0;
-      case Change.Drain _ -> {}
+      case Change.Drain _, Change.Remove _ -> {}
     }
   }
 
@@ -83,7 +83,10 @@ final class Planner {
     };
   }
 
-  /** Also fills up a group that was founded when the cluster had too few nodes. */
+  /**
+   * Also fills up a group that was founded when the cluster had too few nodes, or that lists
+   * removed ones.
+   */
   private Optional<Group> mend(List<Group> idle, Loads loads, IntPredicate mayStay) {
     return idle.stream()
         .flatMap(
@@ -91,7 +94,9 @@ final class Planner {
                 loads
                     .mend(group.members(), mayStay)
                     .filter(
-                        to -> !to.equals(group.members()) && to.stream().noneMatch(roll::isDead))
+                        to ->
+                            !to.equals(register.draft().remaining(group.members()))
+                                && to.stream().noneMatch(roll::isDead))
                     .map(group::aimedAt)
                     .stream())
         .filter(move -> fits(move, loads))

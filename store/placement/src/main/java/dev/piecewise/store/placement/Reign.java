@@ -39,7 +39,7 @@ final class Reign {
   Reign(Register register, PlacementSettings settings) {
     this.settings = settings;
     this.register = register;
-    roll = new Roll(settings.patience());
+    roll = new Roll(register, settings.patience());
     clerk = new Clerk(register, roll, settings);
     foreman = new Foreman(register, roll, settings);
     planner = new Planner(register, roll, settings);
@@ -61,7 +61,7 @@ final class Reign {
   void hear(Post.Report report, Context context) {
     tell(report.node(), report.known(), Optional.empty(), context);
     Member member = register.draft().member(report.node()).orElse(null);
-    if (member == null) {
+    if (member == null || member.role() == Member.Role.REMOVED) {
       return;
     }
     boolean readier = roll.hear(report.node(), report.ready());
@@ -149,7 +149,7 @@ final class Reign {
   private void hailTheSilent(Context context) {
     Chart chart = register.committed();
     chart.members().stream()
-        .filter(member -> roll.isDown(member.id()))
+        .filter(member -> member.role() != Member.Role.REMOVED && roll.isDown(member.id()))
         .forEach(member -> tell(member.id(), chart.epoch(), Optional.empty(), context));
   }
 
@@ -170,9 +170,12 @@ final class Reign {
     }
   }
 
+  /** A removed node is told of its removal, and then only answered. */
   private void announce(long since, Context context) {
     Post.News news = news(since, Optional.empty(), context);
-    register.committed().members().forEach(member -> context.send(Post.HOST.at(member.id()), news));
+    register.committed().members().stream()
+        .filter(member -> member.role() != Member.Role.REMOVED || member.epoch() > since)
+        .forEach(member -> context.send(Post.HOST.at(member.id()), news));
   }
 
   private void tell(int node, long since, Optional<Long> freshFor, Context context) {

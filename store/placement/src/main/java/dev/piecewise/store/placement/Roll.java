@@ -2,9 +2,14 @@ package dev.piecewise.store.placement;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/** What one reign has heard from the hosts. It starts out taking nobody for down. */
+/**
+ * What one reign has heard from the hosts. It starts out taking nobody for down, except removed
+ * nodes, which count as dead.
+ */
 final class Roll {
+  private final Register register;
   private final PlacementSettings.Patience patience;
 
   /** The ticks since each node last reported. Absent for none. */
@@ -13,7 +18,8 @@ final class Roll {
   /** The highest epoch that each node has been ready for. Absent until it reports. */
   private final TreeMap<Integer, Long> ready = new TreeMap<>();
 
-  Roll(PlacementSettings.Patience patience) {
+  Roll(Register register, PlacementSettings.Patience patience) {
+    this.register = register;
     this.patience = patience;
   }
 
@@ -29,7 +35,7 @@ final class Roll {
 
   void tick(int nodes) {
     for (int node = 0; node < nodes; node++) {
-      silence.put(node, Math.min(silenceOf(node) + 1, patience.dead() + 1));
+      silence.put(node, Math.min(silenceOf(node), patience.dead()) + 1);
     }
   }
 
@@ -52,10 +58,21 @@ final class Roll {
 
   /** Whether enough of these nodes may be running for their group to agree on anything. */
   boolean mayAgree(List<Integer> members) {
-    return 2 * members.stream().filter(this::isDown).count() < members.size();
+    return isMinority(members, this::isDown);
+  }
+
+  /** Whether enough of them may yet come back for that. */
+  boolean maySurvive(List<Integer> members) {
+    return isMinority(members, this::isDead);
+  }
+
+  /** A group's log does not count a member that was declared lost. */
+  private boolean isMinority(List<Integer> members, Predicate<Integer> absent) {
+    List<Integer> voters = register.draft().remaining(members);
+    return 2 * voters.stream().filter(absent).count() < voters.size();
   }
 
   private int silenceOf(int node) {
-    return silence.getOrDefault(node, 0);
+    return register.draft().isRemoved(node) ? Integer.MAX_VALUE : silence.getOrDefault(node, 0);
   }
 }

@@ -35,6 +35,15 @@ public sealed interface Change {
   /** Lets a drained node hold replicas again. A drain that is under way is rolled back. */
   record Undrain(int node) implements Change {}
 
-  /** Gives a new node its id. A node that is known by its peer address keeps the one it has. */
+  /**
+   * Takes a node out of the cluster for good, whether it runs or not. It must be drained and hold
+   * no replica, or be one that only coordinates.
+   */
+  record Remove(int node) implements Change {}
+
+  /**
+   * Gives a new node its id. A node that is known by its peer address keeps the one it has, unless
+   * it has been removed.
+   */
   record Join(Member.Addresses addresses, boolean holdsShards) implements Change {}
 }

@@ -48,6 +48,20 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
     return id >= 0 && id < members.size() ? Optional.of(members.get(id)) : Optional.empty();
   }
 
+  public boolean isRemoved(int node) {
+    return member(node).filter(member -> member.role() == Member.Role.REMOVED).isPresent();
+  }
+
+  /** These nodes, less the removed ones. */
+  public List<Integer> remaining(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !isRemoved(node)).toList();
+  }
+
+  /** Whether any group needs a replica on this node. */
+  public boolean hasReplicasOn(int node) {
+    return groups.stream().anyMatch(group -> group.hosts().contains(node));
+  }
+
   public Optional<Group> group(int id) {
     return groups.stream().filter(group -> group.id() == id).findFirst();
   }

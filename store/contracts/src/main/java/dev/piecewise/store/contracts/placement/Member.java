@@ -13,6 +13,11 @@ public record Member(int id, long epoch, Addresses addresses, Role role) {
     HOLDER,
     /** A holder that is to have no replicas, for now. */
     DRAINED,
-    COORDINATOR_ONLY
+    COORDINATOR_ONLY,
+    /**
+     * It has left the cluster for good, and never has another role. If it was declared lost, groups
+     * may still list it until they are repaired.
+     */
+    REMOVED
   }
 }

@@ -34,6 +34,9 @@ public sealed interface Outcome {
     /** Most of the shard's replicas are down, so it can agree to nothing. */
     SHARD_DOWN,
     /** Fewer nodes than the subject says are up and free to take a replica. */
-    TOO_FEW_NODES
+    TOO_FEW_NODES,
+    /** The node has not been drained, or its drain has not ended. */
+    NOT_DRAINED,
+    NODE_REMOVED
   }
 }

@@ -29,13 +29,13 @@ import java.util.stream.IntStream;
  */
 final class PolicyChecks {
   /** No run is long enough for it to take a node for down. */
-  private static final Patience TRUSTING = new Patience(1_000_000, 1_000_000, Optional.of(2));
+  static final Patience TRUSTING = new Patience(1_000_000, 1_000_000, Optional.of(2));
 
   /**
    * It stays on these nodes. The table's model knows no members, and would let one that has left
    * lead for ever; a host finds such a leader only by being taken for down.
    */
-  private static final List<Integer> DIRECTORY = List.of(0, 1);
+  static final List<Integer> DIRECTORY = List.of(0, 1);
 
   private static final Sites UNEVEN =
       Sites.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0))).growingTo(2);

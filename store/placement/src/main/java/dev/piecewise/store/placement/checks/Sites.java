@@ -174,12 +174,12 @@ public record Sites(Chart founding, int replicas, int spares) {
         && !chart.equals(Chart.NONE);
   }
 
-  /** A node that is not running should have none. */
+  /** A node that is removed or not running should have none. */
   private static boolean runsItsReplicas(int node, Chart chart, View view) {
     List<Integer> wanted =
         chart.groups().stream().filter(it -> it.members().contains(node)).map(Group::id).toList();
     Host running = view.at(Post.HOST.at(node), Host.class);
-    if (running == null) {
+    if (running == null || chart.isRemoved(node)) {
       return wanted.isEmpty();
     }
     Host.Status host = running.status();

@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 /**
  * An adapter that tells the network where nodes listen, as charts bring news of them. At a start,
  * the node's own description counts for more than its chart, since that is how an operator says
- * that addresses have changed.
+ * that addresses have changed. It also says when a chart shows that this node has been removed.
  */
 final class AddressBook implements Machine<Chart> {
   /** A host's name may have to be looked up, which would block an event loop. */
@@ -30,16 +30,21 @@ final class AddressBook implements Machine<Chart> {
 
   private final int described;
   private final BiConsumer<Integer, InetSocketAddress> network;
+  private final Runnable onRemoval;
   private Chart previous;
 
   /** The nodes with ids below {@code described} are in the node's own description. */
-  AddressBook(int described, BiConsumer<Integer, InetSocketAddress> network) {
+  AddressBook(int described, BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
     this.described = described;
     this.network = network;
+    this.onRemoval = onRemoval;
   }
 
   @Override
   public void receive(Chart chart, Context context) {
+    if (chart.isRemoved(context.self().node())) {
+      onRemoval.run();
+    }
     for (Member member : chart.members()) {
       boolean news =
           previous == null

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member.Addresses;
@@ -23,10 +24,20 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
    *
    * @param coordinatorOnly it serves clients but holds no shards
    * @param joined it came after the founding
+   * @param removed it has left for good, and is listed only to keep its id taken
    */
-  public record Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
+  public record Member(
+      Address client,
+      Address peer,
+      boolean coordinatorOnly,
+      boolean joined,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed) {
     public Member {
       require(client != null && peer != null, "each node needs a client and a peer address");
+    }
+
+    public Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
+      this(client, peer, coordinatorOnly, joined, false);
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly) {
@@ -34,7 +45,11 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
     }
 
     public Member asJoined() {
-      return new Member(client, peer, coordinatorOnly, true);
+      return new Member(client, peer, coordinatorOnly, true, removed);
+    }
+
+    public Member asRemoved() {
+      return new Member(client, peer, coordinatorOnly, joined, true);
     }
 
     Addresses addresses() {
@@ -49,8 +64,9 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
     require(shards >= 1 && shards <= Slots.COUNT, "a cluster has 1 to " + Slots.COUNT + " shards");
     require(
         nodes != null && !founders(nodes).isEmpty(), "a cluster needs a node that holds shards");
+    List<Address> peers = nodes.stream().filter(it -> !it.removed()).map(Member::peer).toList();
     require(
-        nodes.stream().map(Member::peer).distinct().count() == nodes.size(),
+        peers.stream().distinct().count() == peers.size(),
         "each node needs a peer address of its own");
     require(
         nodes.stream().dropWhile(node -> !node.joined()).allMatch(Member::joined),
@@ -66,7 +82,12 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
     return nodes.get(id);
   }
 
-  /** The nodes that hold shards. */
+  /** The nodes that have not been removed. */
+  public List<Integer> ids() {
+    return IntStream.range(0, nodes.size()).filter(id -> !node(id).removed()).boxed().toList();
+  }
+
+  /** The nodes that hold shards, or did. */
   public List<Integer> holders() {
     return holders(nodes);
   }
@@ -76,6 +97,11 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
         .filter(id -> !nodes.get(id).coordinatorOnly())
         .boxed()
         .toList();
+  }
+
+  /** How many replicas each group should have. */
+  public int replicas() {
+    return Math.min(Layout.REPLICAS, holders().size());
   }
 
   /** The nodes that held the shards at first. */
@@ -111,18 +137,23 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
   }
 
   /**
-   * With the nodes that have joined, and the addresses that nodes have given since the founding.
+   * With the nodes that have joined or been removed, and the addresses that nodes have given since
+   * the founding.
    */
   ClusterConfig updatedBy(Chart chart) {
     var updated = new ArrayList<>(nodes);
     for (var charted : chart.since(ShardMap.FOUNDING).members()) {
       boolean listed = charted.id() < nodes.size();
+      boolean removed = charted.role() == Role.REMOVED;
       var member =
           new Member(
               Address.parse(charted.addresses().client()),
               Address.parse(charted.addresses().peer()),
-              charted.role() == Role.COORDINATOR_ONLY,
-              !listed || node(charted.id()).joined());
+              removed
+                  ? !listed || node(charted.id()).coordinatorOnly()
+                  : charted.role() == Role.COORDINATOR_ONLY,
+              !listed || node(charted.id()).joined(),
+              removed || (listed && node(charted.id()).removed()));
       if (listed) {
         updated.set(charted.id(), member);
       } else {
@@ -130,6 +161,17 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
       }
     }
     return withNodes(updated);
+  }
+
+  /** With those nodes marked as removed that are so in another description of this cluster. */
+  public ClusterConfig withRemovalsOf(ClusterConfig other) {
+    var marked = new ArrayList<>(nodes);
+    for (int id = 0; id < Math.min(nodes.size(), other.nodes.size()); id++) {
+      if (other.node(id).removed()) {
+        marked.set(id, node(id).asRemoved());
+      }
+    }
+    return withNodes(marked);
   }
 
   public ClusterConfig named(String other) {

@@ -78,7 +78,11 @@ public final class Keeper {
   private Throwable awaitFailure() throws InterruptedException {
     for (int looks = 0; ; looks++) {
       Throwable failure = failures.poll(LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS);
-      if (failure != null) {
+      if (failure instanceof NodeRemoved) {
+        // Success, so that a service manager which restarts failures leaves the node stopped.
+        log.warn(failure.getMessage());
+        Runtime.getRuntime().halt(0);
+      } else if (failure != null) {
         return failure;
       }
       if (LOOK_EVERY.multipliedBy(looks).equals(LONGEST_PAUSE.multipliedBy(4))) {

@@ -78,6 +78,7 @@ final class Petitions implements Machine<Placement.Answer> {
       case "UNPIN" -> new Change.Unpin(subject);
       case "DRAIN" -> new Change.Drain(subject);
       case "UNDRAIN" -> new Change.Undrain(subject);
+      case "REMOVE" -> new Change.Remove(subject);
       default -> throw new IllegalArgumentException("there is no such change");
     };
   }

@@ -59,6 +59,8 @@ public record Ruling(State result, String reason, Integer child, Integer at, Int
           case WRONG_COUNT -> "a shard needs exactly " + subject + " different nodes";
           case HOLDS_NO_SHARDS -> "node " + subject + " only coordinates, and holds no shards";
           case NODE_DRAINED -> "node " + subject + " is drained: undo that with drain --undo";
+          case NOT_DRAINED -> "node " + subject + " may still hold replicas: drain it first";
+          case NODE_REMOVED -> "node " + subject + " has been removed";
           case NODE_DOWN -> "node " + subject + " is down";
           case SHARD_DOWN -> "most replicas of shard " + subject + " are down";
           case TOO_FEW_NODES -> "that needs " + subject + " nodes that are up and not drained";

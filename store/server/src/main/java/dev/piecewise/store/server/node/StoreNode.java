@@ -47,7 +47,9 @@ public final class StoreNode implements AutoCloseable {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
-    this.node = Node.open(more.apply(settings(id)), Wiring.codec(), wiring.bindings(this::meet));
+    NodeSettings settings = more.apply(settings(id));
+    Runnable onRemoval = () -> settings.onFailure().accept(new NodeRemoved(id));
+    this.node = Node.open(settings, Wiring.codec(), wiring.bindings(this::meet, onRemoval));
   }
 
   private void meet(int peer, InetSocketAddress address) {
@@ -90,6 +92,9 @@ public final class StoreNode implements AutoCloseable {
    */
   public static StoreNode start(
       ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
+    if (config.node(id).removed()) {
+      throw new StartRefused(new NodeRemoved(id).getMessage());
+    }
     RecordingPlan recording = config.tuning().recording();
     var started =
         new StoreNode(

@@ -91,8 +91,11 @@ final class Wiring {
     }
   }
 
-  /** {@code network} is told where a node listens. */
-  List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network) {
+  /**
+   * {@code network} is told where a node listens, and {@code onRemoval} runs once this node is
+   * removed.
+   */
+  List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
     PlacementSettings placement = config.tuning().placement();
     int replicas =
         Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
@@ -122,7 +125,7 @@ final class Wiring {
             self ->
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
-                    : new AddressBook(config.nodes().size(), network)));
+                    : new AddressBook(config.nodes().size(), network, onRemoval)));
   }
 
   private Host.Setting hostSetting() {

@@ -40,7 +40,8 @@ final class Estate {
   }
 
   int groupSize() {
-    return Math.min(replicas, roles.size() - Collections.frequency(roles, Role.COORDINATOR_ONLY));
+    int holders = Collections.frequency(roles, Role.HOLDER);
+    return Math.min(replicas, holders + Collections.frequency(roles, Role.DRAINED));
   }
 
   boolean isDrained(int node) {
@@ -59,6 +60,7 @@ final class Estate {
       case Change.Move move -> foregoneMove(move.to());
       case Change.Drain(int node) -> foregoneRole(node, Role.DRAINED);
       case Change.Undrain(int node) -> foregoneRole(node, Role.HOLDER);
+      case Change.Remove(int node) -> foregoneRemoval(node);
       case Change.Unpin _, Change.Join _ -> Optional.empty();
     };
   }
@@ -81,6 +83,8 @@ final class Estate {
     for (int node : to) {
       if (node < 0 || node >= roles.size()) {
         return refusal(Reason.NO_SUCH_NODE, node);
+      } else if (roles.get(node) == Role.REMOVED) {
+        return refusal(Reason.NODE_REMOVED, node);
       } else if (roles.get(node) != Role.HOLDER) {
         return refusal(isDrained(node) ? Reason.NODE_DRAINED : Reason.HOLDS_NO_SHARDS, node);
       }
@@ -93,7 +97,9 @@ final class Estate {
   private Optional<Outcome> foregoneRole(int node, Role wanted) {
     if (node < 0 || node >= roles.size()) {
       return refusal(Reason.NO_SUCH_NODE, node);
-    } else if (roles.get(node) == Role.COORDINATOR_ONLY) {
+    } else if (roles.get(node) == Role.REMOVED && wanted == Role.HOLDER) {
+      return refusal(Reason.NODE_REMOVED, node);
+    } else if (roles.get(node) == Role.REMOVED || roles.get(node) == Role.COORDINATOR_ONLY) {
       return Optional.of(new Outcome.Done());
     }
     boolean leavesTooFew =
@@ -101,6 +107,13 @@ final class Estate {
             && !isDrained(node)
             && Collections.frequency(roles, Role.HOLDER) <= groupSize();
     return leavesTooFew ? refusal(Reason.TOO_FEW_NODES, groupSize()) : Optional.empty();
+  }
+
+  private Optional<Outcome> foregoneRemoval(int node) {
+    if (node < 0 || node >= roles.size()) {
+      return refusal(Reason.NO_SUCH_NODE, node);
+    }
+    return roles.get(node) == Role.HOLDER ? refusal(Reason.NOT_DRAINED, node) : Optional.empty();
   }
 
   /** The child's id is used up even if the split is rolled back. */
@@ -125,11 +138,12 @@ final class Estate {
   }
 
   Outcome admit(Change.Join join) {
-    if (!peers.contains(join.addresses().peer())) {
+    int known = peers.lastIndexOf(join.addresses().peer());
+    if (known < 0 || roles.get(known) == Role.REMOVED) {
       peers.add(join.addresses().peer());
       roles.add(join.holdsShards() ? Role.HOLDER : Role.COORDINATOR_ONLY);
     }
-    return new Outcome.Joined(peers.indexOf(join.addresses().peer()));
+    return new Outcome.Joined(peers.lastIndexOf(join.addresses().peer()));
   }
 
   private int slotOf(Change.Split split) {

@@ -120,9 +120,19 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
       case Change.Split split -> request.intended = estate.plan(split);
       case Change.Drain(int node) -> request.intended = estate.assign(node, Member.Role.DRAINED);
       case Change.Undrain(int node) -> request.outcome = estate.assign(node, Member.Role.HOLDER);
+      case Change.Remove(int node) ->
+          request.outcome =
+              isDraining(node)
+                  ? new Outcome.Refused(Reason.NOT_DRAINED, node)
+                  : estate.assign(node, Member.Role.REMOVED);
       case Change.Join join -> request.outcome = estate.admit(join);
       case Change.Move _, Change.Unpin _ -> request.outcome = new Outcome.Done();
     }
+  }
+
+  private boolean isDraining(int node) {
+    return requests.values().stream()
+        .anyMatch(other -> other.intended != null && other.change.equals(new Change.Drain(node)));
   }
 
   /** The ways in which a sound request may fail, since nodes seem to be down. */
@@ -139,7 +149,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
         yield excuses;
       }
       case Change.Drain _ -> List.of(tooFew);
-      case Change.Unpin _, Change.Undrain _, Change.Join _ -> List.of();
+      case Change.Unpin _, Change.Undrain _, Change.Remove _, Change.Join _ -> List.of();
     };
   }
 

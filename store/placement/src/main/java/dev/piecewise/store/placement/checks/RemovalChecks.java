@@ -1,0 +1,105 @@
+package dev.piecewise.store.placement.checks;
+
+import static dev.piecewise.store.placement.checks.PlacementChecks.FAULTS;
+import static dev.piecewise.store.placement.checks.PlacementChecks.STORM;
+import static dev.piecewise.store.placement.checks.PolicyChecks.DIRECTORY;
+import static dev.piecewise.store.placement.checks.PolicyChecks.TRUSTING;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Change.Drain;
+import dev.piecewise.store.contracts.placement.Change.Join;
+import dev.piecewise.store.contracts.placement.Change.Move;
+import dev.piecewise.store.contracts.placement.Change.Remove;
+import dev.piecewise.store.contracts.placement.Change.Split;
+import dev.piecewise.store.contracts.placement.Change.Undrain;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.Outcome.Reason;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.TrueCharts;
+import java.util.List;
+import java.util.Optional;
+
+/** Nodes leave the cluster for good: after a drain, or declared lost while groups list them. */
+final class RemovalChecks {
+  private static final Sites FOUR =
+      Sites.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(3, 0))).growingTo(2);
+
+  /** Node 3 may be removed before, during or after its drain, and is then asked for again. */
+  private static final List<List<Change>> RETIREMENT =
+      List.of(
+          List.of(new Drain(3), new Drain(3), new Remove(3)),
+          List.of(new Remove(3), new Undrain(3), new Move(0, List.of(3, 1)), new Remove(9)),
+          List.of(new Drain(3)),
+          List.of(new Remove(3), new Drain(2)),
+          List.of(new Remove(3)),
+          List.of(new Undrain(3), new Move(1, List.of(3, 1)), new Remove(2)),
+          List.of(new Join(Sites.addressesOf(3), true)),
+          List.of(new Split(0, Optional.empty())));
+
+  private RemovalChecks() {}
+
+  static List<Check> all() {
+    return List.of(afterADrain(), afterALoss());
+  }
+
+  private static Check afterADrain() {
+    return Check.named("placement.removal.after-a-drain")
+        .of(Sites.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
+        .refines(Placements.modelWithoutExcuses(FOUR.founding(), FOUR.replicas()))
+        .within(Placements.choosingOperator(List.of(0, 1, 2), RETIREMENT, 2))
+        .faults(FAULTS)
+        .patience(30_000)
+        .finishes(
+            "every change ends, and only holders have replicas",
+            view -> FOUR.isSettled(view) && Layouts.isTidy(view))
+        .reaches("a removal comes too early", view -> said(refusal(Reason.NOT_DRAINED), view))
+        .reaches("a removed node is asked for", view -> said(refusal(Reason.NODE_REMOVED), view))
+        .reaches("a new node has its address", view -> said(new Outcome.Joined(4), view))
+        .search(Search.deep(STORM.crashes(2), 40, 1_200));
+  }
+
+  /**
+   * Starts from what a recovery leaves: shard 0 has one surviving member, shard 1 has two, and a
+   * third node joins only later.
+   */
+  private static Check afterALoss() {
+    Chart whole = Sites.of(4, DIRECTORY, List.of(List.of(2, 3, 0), List.of(1, 2, 0))).founding();
+    List<Member> lost = List.of(removed(whole, 2), removed(whole, 3));
+    var sites = new Sites(whole.with(new Chart(whole.epoch(), lost, List.of())), 3, 1);
+    return Check.named("placement.removal.after-a-loss")
+        .of(Sites.showingOnly(Placement.DESK, sites.withModels(TRUSTING, 1, DIRECTORY)))
+        .within(Placements.anyOperator(DIRECTORY, List.of(new Join(Sites.addressesOf(4), true)), 1))
+        .faults(FAULTS)
+        .patience(30_000)
+        .finishes(
+            "every group has as many members as there are nodes, and no removed one",
+            view -> view.only(AnyOperator.class).changes().isEmpty() || isRepaired(sites, view))
+        .reaches("all are repaired", view -> isRepaired(sites, view))
+        .search(Search.deep(STORM.crashes(2), 20, 800));
+  }
+
+  private static boolean isRepaired(Sites sites, View view) {
+    return sites.isSettled(view)
+        && view.only(TrueCharts.class).latest().groups().stream()
+            .allMatch(group -> group.members().containsAll(List.of(0, 1, 4)));
+  }
+
+  private static Member removed(Chart chart, int node) {
+    return new Member(node, chart.epoch(), Sites.addressesOf(node), Member.Role.REMOVED);
+  }
+
+  private static Outcome refusal(Reason reason) {
+    return new Outcome.Refused(reason, 3);
+  }
+
+  private static boolean said(Outcome outcome, View view) {
+    return view.only(AnyOperator.class).outcomes().contains(outcome);
+  }
+}
