@@ -47,7 +47,7 @@ final class Stage {
   private static final ReplicationSettings LOG =
       new ReplicationSettings(
           new ReplicationSettings.Timing(BEAT, SECOND, SECOND, Duration.ofMillis(10), 4, 0),
-          new ReplicationSettings.Batching(1, Integer.MAX_VALUE, 8, Log.PACE, 0),
+          new ReplicationSettings.Batching(1, Integer.MAX_VALUE, 8, Log.PACE, Integer.MAX_VALUE, 0),
           ReplicationSettings.Retention.NONE);
 
   /** Votes are forgotten only when a schedule fires the timer. */

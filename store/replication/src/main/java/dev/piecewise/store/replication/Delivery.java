@@ -6,10 +6,14 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Entry.Command;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
 final class Delivery {
+  private record Delivered(long position, int sizeBytes) {}
+
   private final ReplicationSettings settings;
   private final StoredLog log;
 
@@ -20,6 +24,11 @@ final class Delivery {
   private long applied;
 
   private long taken;
+
+  /** The commands after {@code taken} that state a size, oldest first, and the sum of the sizes. */
+  private final Deque<Delivered> untaken = new ArrayDeque<>();
+
+  private long untakenBytes;
   private long saved;
   private int hint = NOBODY;
   private long reigns;
@@ -36,11 +45,16 @@ final class Delivery {
     applied = position;
     taken = position;
     saved = position;
+    untaken.clear();
+    untakenBytes = 0;
   }
 
   void onTaken(long position) {
     Require.ofSender(position <= applied, "a client takes only what it was given");
     taken = position;
+    while (!untaken.isEmpty() && untaken.getFirst().position() <= position) {
+      untakenBytes -= untaken.removeFirst().sizeBytes();
+    }
   }
 
   void onSaved(long position) {
@@ -111,11 +125,20 @@ final class Delivery {
       return;
     }
     long committed = log.positionAt(log.commitIndex());
-    long end = reigning ? committed : Math.min(committed, taken + settings.batching().backlog());
-    while (applied < end) {
+    while (applied < committed && (reigning || clientHasRoom())) {
       var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
+      if (command.value() instanceof Log.Sized sized) {
+        untaken.add(new Delivered(applied, sized.sizeBytes()));
+        untakenBytes += sized.sizeBytes();
+      }
       tell(new Log.Apply(applied, command.value()), context);
     }
+  }
+
+  /** A command's size is unknown until it is read, so the last one may go beyond the limit. */
+  private boolean clientHasRoom() {
+    return applied - taken < settings.batching().backlog()
+        && untakenBytes < settings.batching().backlogBytes();
   }
 
   void fetch(int from, long atLeast, Context context) {

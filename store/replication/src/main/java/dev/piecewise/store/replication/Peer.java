@@ -65,6 +65,11 @@ final class Peer {
     return silentBeats < settings.timing().silentBeats();
   }
 
+  /** Whether it has been unreachable for too long to be taken for paused or restarting. */
+  boolean isPresumedDead() {
+    return silentBeats >= settings.timing().silentBeats() + settings.retention().graceBeats();
+  }
+
   /** Whether it says itself that it is trusted, and is within a window of an index. */
   boolean keepsUpWith(long index) {
     return witness != null && witness.trusted() && isReachable() && pipeline.hasSent(index);
@@ -125,11 +130,11 @@ final class Peer {
   }
 
   void onSuspected() {
-    silentBeats = settings.timing().silentBeats();
+    silentBeats = Math.max(silentBeats, settings.timing().silentBeats());
   }
 
   void beat(News news, Context context) {
-    if (isReachable()) {
+    if (!isPresumedDead()) {
       silentBeats++;
     }
     ping(news, context);

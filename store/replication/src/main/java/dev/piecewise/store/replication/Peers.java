@@ -70,7 +70,7 @@ final class Peers {
     var retention = settings.retention();
     long index = log.commitIndex();
     for (Peer peer : all()) {
-      long bytes = peer.isReachable() ? retention.bytesForSlow() : retention.bytesForSilent();
+      long bytes = peer.isPresumedDead() ? retention.bytesForSilent() : retention.bytesForSlow();
       long oldestKept = log.commitIndex() - sizes.entriesIn(bytes);
       index = Math.min(index, Math.max(peer.matched(), oldestKept));
     }

@@ -5,6 +5,9 @@ import java.time.Duration;
 
 /** A replica's tunables. Safety depends on none of them. */
 public record ReplicationSettings(Timing timing, Batching batching, Retention retention) {
+  /** One part in so many of a node's heap may hold commands that wait for its replicas' clients. */
+  private static final int BACKLOG_HEAP_DIVISOR = 32;
+
   /** The timers are slow because they are only a backstop: suspicion of a node is the fast path. */
   public static ReplicationSettings standard() {
     return new ReplicationSettings(
@@ -15,23 +18,34 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             Duration.ofMillis(10),
             4,
             10),
-        new Batching(256, 64 << 10, 16, 4 * Log.PACE, 64),
-        new Retention(64, 64L << 20, 1L << 30));
+        new Batching(256, 64 << 10, 16, 4 * Log.PACE, 1 << 20, 64),
+        new Retention(64, 64L << 20, 1L << 30, 20));
   }
 
   /**
    * For one of several replicas on a node, all of which may be waiting for the same follower at
-   * once.
+   * once, and all of which replay their logs at a start.
    *
-   * @param nodeBytes the most that they may keep together for followers
+   * @param heapBytes also the most that they may keep together, on disk, for followers
    */
-  public ReplicationSettings sharing(long nodeBytes, int replicas) {
-    long share = nodeBytes / replicas;
-    return with(
+  public ReplicationSettings sharing(long heapBytes, int replicas) {
+    long share = heapBytes / replicas;
+    int backlogBytes =
+        Math.clamp(share / BACKLOG_HEAP_DIVISOR, Log.PACE_BYTES, batching.backlogBytes);
+    return new ReplicationSettings(
+        timing,
+        new Batching(
+            batching.entries,
+            batching.bytes,
+            batching.window,
+            batching.backlog,
+            backlogBytes,
+            batching.gathered),
         new Retention(
             retention.step(),
             Math.min(retention.bytesForSilent(), share / 4),
-            Math.min(retention.bytesForSlow(), share)));
+            Math.min(retention.bytesForSlow(), share),
+            retention.graceBeats()));
   }
 
   /**
@@ -83,20 +97,24 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
    * @param bytes a message takes no more entries once it is this large
    * @param window how many messages of entries may be on their way to one follower
    * @param backlog how many commands may wait for a follower's client; at least {@link Log#PACE}
+   * @param backlogBytes no more are added once they are this large; at least {@link Log#PACE_BYTES}
    * @param gathered how many entries may be held back from the {@link Understudy}
    */
-  public record Batching(int entries, int bytes, int window, int backlog, int gathered) {}
+  public record Batching(
+      int entries, int bytes, int window, int backlog, int backlogBytes, int gathered) {}
 
   /**
    * How long commands are kept once the client has saved them. A follower that needs one that is
    * gone must copy the client's whole state, so the log waits for it, within limits.
    *
    * @param step the fewest commands that are worth forgetting at a time
-   * @param bytesForSilent roughly how much is kept for a follower that is unreachable
-   * @param bytesForSlow roughly how much is kept for one that answers, but lags or is copying
+   * @param bytesForSilent roughly how much is kept for a follower that is presumed dead
+   * @param bytesForSlow roughly how much is kept for any other, which may lag or be copying
+   * @param graceBeats for how many heartbeats a follower must stay unreachable to be presumed dead.
+   *     Cutting the log cannot be undone, so a short pause must not cause it.
    */
-  public record Retention(int step, long bytesForSilent, long bytesForSlow) {
+  public record Retention(int step, long bytesForSilent, long bytesForSlow, int graceBeats) {
     /** Forgets each command as soon as it is saved. */
-    public static final Retention NONE = new Retention(1, 0, 0);
+    public static final Retention NONE = new Retention(1, 0, 0, 0);
   }
 }

@@ -48,7 +48,7 @@ public final class StoredTable {
       case Table.Scan scan ->
           scan.bytes() == Table.Scan.ANY_SIZE
               ? disk.scan(scan.from(), scan.to(), scan.limit())
-              : page(scan, disk);
+              : page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {
@@ -63,46 +63,39 @@ public final class StoredTable {
   }
 
   /** Reads in growing steps, each of about as many rows as there seems to be room for. */
-  private static List<Disk.Row> page(Table.Scan scan, Disk disk) {
+  private static List<Disk.Row> page(Bytes from, Bytes to, int limit, long mostBytes, Disk disk) {
     var rows = new ArrayList<Disk.Row>();
     long bytes = 0;
     for (int step = 1; step > 0; ) {
-      Bytes from = rows.isEmpty() ? scan.from() : rows.getLast().key().concat(LEAST_SUFFIX);
-      List<Disk.Row> scanned = disk.scan(from, scan.to(), step);
+      List<Disk.Row> scanned = disk.scan(after(rows, from), to, step);
       for (Disk.Row row : scanned) {
         rows.add(row);
         bytes += Sizes.of(row.key(), row.value());
-        if (bytes >= scan.bytes()) {
+        if (bytes >= mostBytes) {
           return rows;
         }
       }
       if (scanned.size() < step) {
         break;
       }
-      long fitting = (scan.bytes() - bytes) * rows.size() / Math.max(1, bytes) + 1;
-      step = (int) Math.min(Math.min(fitting, 8L * step), scan.limit() - rows.size());
+      long fitting = (mostBytes - bytes) * rows.size() / Math.max(1, bytes) + 1;
+      step =
+          (int)
+              Math.min(Math.min(fitting, 8L * step), Math.min(ROWS_PER_SCAN, limit - rows.size()));
     }
     return rows;
   }
 
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
   Copying.Chunk chunk(Bytes from, int bytes, Disk disk) {
-    var rows = new ArrayList<Disk.Row>();
-    long room = bytes;
-    Bytes next = from;
-    List<Disk.Row> scanned;
-    do {
-      scanned = disk.scan(next, Table.END, ROWS_PER_SCAN);
-      for (Disk.Row row : scanned) {
-        if (room <= 0) {
-          return new Copying.Chunk(from, row.key(), rows, position);
-        }
-        rows.add(row);
-        room -= Sizes.of(row.key(), row.value());
-      }
-      next = rows.isEmpty() ? next : rows.getLast().key().concat(LEAST_SUFFIX);
-    } while (scanned.size() == ROWS_PER_SCAN);
-    return new Copying.Chunk(from, Table.END, rows, position);
+    List<Disk.Row> rows = page(from, Table.END, Integer.MAX_VALUE, bytes, disk);
+    List<Disk.Row> next = disk.scan(after(rows, from), Table.END, 1);
+    return new Copying.Chunk(
+        from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position);
+  }
+
+  private static Bytes after(List<Disk.Row> rows, Bytes from) {
+    return rows.isEmpty() ? from : rows.getLast().key().concat(LEAST_SUFFIX);
   }
 
   void replaceRange(Copying.Chunk chunk, Disk disk) {

@@ -44,6 +44,9 @@ public final class TableReplica implements Machine<Object> {
   /** From {@link Log.Closing} on, it only waits to be erased. */
   private boolean closing;
 
+  /** The size of the commands that were applied since the last {@link Log.Taken}. */
+  private long untakenBytes;
+
   public TableReplica(TableSettings settings) {
     this.settings = settings;
     this.saver = new Saver(settings);
@@ -128,7 +131,9 @@ public final class TableReplica implements Machine<Object> {
       reign.applied(context);
     }
     saver.applied(position, batch, context);
-    if (position % Log.PACE == 0) {
+    untakenBytes += batch.sizeBytes();
+    if (position % Log.PACE == 0 || untakenBytes >= Log.PACE_BYTES) {
+      untakenBytes = 0;
       context.send(context.self(Log.REPLICA), new Log.Taken(position));
     }
   }
@@ -160,6 +165,7 @@ public final class TableReplica implements Machine<Object> {
   }
 
   private void open(Context context) {
+    untakenBytes = 0;
     saver.opened(table.position(), context);
     context.send(context.self(Log.REPLICA), new Log.Open(table.position()));
   }

@@ -19,6 +19,7 @@ public record TableSettings(
     int chunkBytes,
     Duration chunkTimeout,
     int chunkAttempts) {
+  private static final long NODE_UNSAVED_BYTES = 512L << 20;
   private static final int NODE_CHUNK_BYTES = 512 << 10;
   private static final int LEAST_CHUNK_BYTES = 8 << 10;
 
@@ -34,11 +35,13 @@ public record TableSettings(
 
   /**
    * For one of several replicas on a node, all of which may be copying at once. A client's request
-   * can queue behind a chunk of each, so together they ask for little more than one would.
+   * can queue behind a chunk of each, so together they ask for little more than one would. They
+   * also share one budget for unsaved commands, since a start has to replay those of all of them.
    */
   public TableSettings sharing(int replicas) {
-    int share = Math.clamp(NODE_CHUNK_BYTES / replicas, LEAST_CHUNK_BYTES, chunkBytes);
+    int chunkShare = Math.clamp(NODE_CHUNK_BYTES / replicas, LEAST_CHUNK_BYTES, chunkBytes);
+    long unsavedBytes = Math.min(saveAfterBytes, NODE_UNSAVED_BYTES / replicas);
     return new TableSettings(
-        saveAfterCommands, saveAfterBytes, saveAfter, share, chunkTimeout, chunkAttempts);
+        saveAfterCommands, unsavedBytes, saveAfter, chunkShare, chunkTimeout, chunkAttempts);
   }
 }

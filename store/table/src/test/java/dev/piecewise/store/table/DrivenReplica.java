@@ -25,6 +25,8 @@ final class DrivenReplica implements Context, Disk {
   private final List<Object> sent = new ArrayList<>();
   private final Queue<Object> synced = new ArrayDeque<>();
 
+  private int rowsScanned;
+
   DrivenReplica(int node, TableSettings settings) {
     this.node = node;
     replica = new TableReplica(settings);
@@ -46,6 +48,10 @@ final class DrivenReplica implements Context, Disk {
     return rows;
   }
 
+  int rowsScanned() {
+    return rowsScanned;
+  }
+
   private List<Object> settle() {
     while (!synced.isEmpty()) {
       replica.remind(synced.remove(), this);
@@ -62,10 +68,13 @@ final class DrivenReplica implements Context, Disk {
 
   @Override
   public List<Row> scan(Bytes from, Bytes to, int limit) {
-    return rows.subMap(from, to).entrySet().stream()
-        .limit(limit)
-        .map(entry -> new Row(entry.getKey(), entry.getValue()))
-        .toList();
+    List<Row> found =
+        rows.subMap(from, to).entrySet().stream()
+            .limit(limit)
+            .map(entry -> new Row(entry.getKey(), entry.getValue()))
+            .toList();
+    rowsScanned += found.size();
+    return found;
   }
 
   @Override

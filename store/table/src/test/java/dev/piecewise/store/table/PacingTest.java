@@ -48,6 +48,43 @@ class PacingTest {
   }
 
   @Test
+  void aChunkOfOneLargeRowReadsOnlyThatRowAndTheNext() {
+    for (int row = 0; row < 100; row++) {
+      source.apply(new Disk.Put(Bytes.ofLong(row), new Large(1 << 20)));
+    }
+    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    assertThat(source.rowsScanned()).isEqualTo(2);
+  }
+
+  @Test
+  void smallRowsDoNotLeadAChunkToReadManyLargeOnes() {
+    for (int row = 0; row < 1_000; row++) {
+      source.apply(new Disk.Put(Bytes.ofLong(row), new Large(row < 100 ? 1 : 1 << 20)));
+    }
+    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    assertThat(source.rowsScanned()).isLessThanOrEqualTo(100 + 64 + 1);
+  }
+
+  /** Or the log, which stops at a number of bytes, would wait for ever. */
+  @Test
+  void theLogHearsOfLargeCommandsLongBeforeTheirNumberRequiresIt() {
+    var replica = new DrivenReplica(0, TableSettings.production());
+    var half = new Disk.Put(Bytes.of("a"), new Large(Log.PACE_BYTES / 2));
+    for (long position = 2; position <= 6; position += 2) {
+      assertThat(replica.apply(half)).isEmpty();
+      assertThat(replica.apply(half)).containsExactly(new Log.Taken(position));
+    }
+  }
+
+  @Test
+  void theReplicasOfANodeSaveBeforeTheirCommandsAddUpTo512MiB() {
+    var replica = new DrivenReplica(0, TableSettings.production().sharing(256));
+    var mebibyte = new Disk.Put(Bytes.of("a"), new Large(1 << 20));
+    assertThat(replica.apply(mebibyte)).noneMatch(Log.Saved.class::isInstance);
+    assertThat(replica.apply(mebibyte)).contains(new Log.Saved(2));
+  }
+
+  @Test
   void oneLargeCommandIsSavedAtOnce() {
     assertThat(source.apply(new Disk.Put(Bytes.of("a"), new Large(SAVE_AFTER_BYTES))))
         .containsExactly(new Log.Saved(1));

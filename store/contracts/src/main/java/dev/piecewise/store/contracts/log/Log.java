@@ -31,6 +31,9 @@ public final class Log {
   /** A client sends {@link Taken} for each position that is a multiple of this. */
   public static final int PACE = 256;
 
+  /** It also sends one when the {@link Sized} commands since its last add up to this many bytes. */
+  public static final int PACE_BYTES = 64 << 10;
+
   private Log() {}
 
   /** A command that may be large says so, and the log keeps its messages within bounds. */

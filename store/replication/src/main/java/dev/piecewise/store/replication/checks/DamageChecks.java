@@ -11,9 +11,11 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.ReplicationSettings.Batching;
+import dev.piecewise.store.replication.ReplicationSettings.Retention;
 import java.util.List;
 
 /** What a node's repairs leave its replicas with, and clients that cannot keep up. */
@@ -30,7 +32,18 @@ final class DamageChecks {
 
   private static final Group SLOW =
       Group.ofThree(new Demand(8, 1, 3).atPace(1))
-          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, 0)));
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 0)));
+
+  /** Two commands use up the bytes that may wait for a client. */
+  private static final Group LARGE =
+      Group.ofThree(new Demand(8, 1, 2).sized(Log.PACE_BYTES / 2))
+          .with(
+              Replicas.TINY.with(
+                  new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Log.PACE_BYTES, 0)));
+
+  /** More heartbeats than a run has timers, so no follower is ever silent for that long. */
+  private static final Group PATIENT =
+      Group.ofThree(new Demand(4, 0, 4)).with(Replicas.TINY.with(new Retention(1, 0, 1 << 20, 8)));
 
   private DamageChecks() {}
 
@@ -45,6 +58,18 @@ final class DamageChecks {
         SLOW.progress("slow-client", RESTARTS)
             .reachesMark("entries refused", "lead left to a deputy")
             .search(deep(STORMY, 3_000)),
+        pausingReplay(LARGE.safety("large-commands", RESTARTS))
+            .invariant(
+                "at most two large commands wait for a follower's client",
+                DamageChecks::isReplayBounded)
+            .search(deep(STORMY, 500)),
+        pausingReplay(LARGE.progress("large-commands", RESTARTS)).search(deep(STORMY, 500)),
+        PATIENT
+            .safety("short-silence", INTACT_DISK)
+            .invariant(
+                "a short silence costs no follower a snapshot", DamageChecks::noneNeedsASnapshot)
+            .reachesMark("log truncated")
+            .search(deep(Bounds.standard().crashes(1).timers(6), 1_000)),
         losingTwo("two-lost-logs")
             .damageOnlyWhen("no election or repair is half done", DamageChecks::isBetweenActs)
             .search(onceOneLags(Search.deep(TWO_LOSSES, 6_000, 200))),
@@ -53,6 +78,29 @@ final class DamageChecks {
             .damageOnlyWhen("no lost log has begun to fill again", DamageChecks::noneIsRefilling)
             .search(deep(TWO_LOSSES, 6_000))
             .onRequest());
+  }
+
+  private static Check pausingReplay(Check check) {
+    return check.reaches(
+        "committed commands wait in the log",
+        view ->
+            States.any(
+                view,
+                each ->
+                    !each.fetching()
+                        && each.commitIndex() == each.lastIndex()
+                        && each.applied() < each.stored()));
+  }
+
+  private static boolean isReplayBounded(View view) {
+    AnyLogClient client = States.client(view);
+    return !States.any(
+        view,
+        each -> !client.leads(each.node()) && each.applied() - client.applied(each.node()) > 2);
+  }
+
+  private static boolean noneNeedsASnapshot(View view) {
+    return !States.any(view, one -> States.any(view, other -> other.lastIndex() < one.baseIndex()));
   }
 
   private static Check losingTwo(String name) {

@@ -24,16 +24,19 @@ final class DeepChecks {
   /** A client that is slow to take commands, so that a new leader has to wait for it. */
   private static final Group PACED =
       Group.ofThree(new Demand(12, 12, 8).atPace(1))
-          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, 2)));
+          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 2)));
 
   /** One entry to a message, so that an old entry can arrive without the new leader's mark. */
   private static final Group UNBATCHED =
       Group.ofThree(new Demand(20, 20, 0).atPace(2))
-          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2, 0)));
+          .with(Replicas.TINY.with(new Batching(1, Integer.MAX_VALUE, 2, 2, Integer.MAX_VALUE, 0)));
 
   private static final Group BUSY =
       Group.ofThree(new Demand(60, 10, 10).atPace(3))
-          .with(Replicas.TINY.with(new Batching(8, 1, 40, 5, 4)).with(new Retention(2, 256, 1024)));
+          .with(
+              Replicas.TINY
+                  .with(new Batching(8, 1, 40, 5, Integer.MAX_VALUE, 4))
+                  .with(new Retention(2, 256, 1024, 0)));
 
   /** Replaces the leader, then two members at once, then shrinks. */
   private static final Group MOVING =

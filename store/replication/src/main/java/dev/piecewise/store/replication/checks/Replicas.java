@@ -24,12 +24,12 @@ public final class Replicas {
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
           new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1),
-          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, 0),
+          new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0),
           Retention.NONE);
 
   /** The same, and an entry or two may be held back from a follower. */
   static final ReplicationSettings GATHERING =
-      TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, 2));
+      TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
   private Replicas() {}
 

@@ -37,7 +37,9 @@ final class RetirementChecks {
 
   private static final Bounds BOUNDS = Bounds.standard().duplicates(4).timers(60);
   private static final ReplicationSettings ONE_BY_ONE =
-      Replicas.TINY.with(new ReplicationSettings.Batching(1, Integer.MAX_VALUE, 2, Log.PACE, 0));
+      Replicas.TINY.with(
+          new ReplicationSettings.Batching(
+              1, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0));
 
   private RetirementChecks() {}
 

@@ -20,21 +20,37 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
    *
    * @param changes the members to ask for, in turn
    * @param pace stands for {@link Log#PACE}, which no search would reach
+   * @param commandBytes the size that each command states, or 0 for commands that state none
    */
   public record Demand(
-      int proposals, int confirms, int saves, List<List<Integer>> changes, int pace) {
+      int proposals,
+      int confirms,
+      int saves,
+      List<List<Integer>> changes,
+      int pace,
+      int commandBytes) {
     public Demand(int proposals, int confirms, int saves) {
-      this(proposals, confirms, saves, List.of(), Log.PACE);
+      this(proposals, confirms, saves, List.of(), Log.PACE, 0);
     }
 
     public Demand changing(List<List<Integer>> members) {
-      return new Demand(proposals, confirms, saves, members, pace);
+      return new Demand(proposals, confirms, saves, members, pace, commandBytes);
     }
 
     public Demand atPace(int commands) {
-      return new Demand(proposals, confirms, saves, changes, commands);
+      return new Demand(proposals, confirms, saves, changes, commands, commandBytes);
+    }
+
+    public Demand sized(int bytes) {
+      return new Demand(proposals, confirms, saves, changes, pace, bytes);
+    }
+
+    private Object command(int number) {
+      return commandBytes == 0 ? "c" + number : new SizedCommand(number, commandBytes);
     }
   }
+
+  private record SizedCommand(int number, int sizeBytes) implements Log.Sized {}
 
   /** The client on one node. Only {@code saved} and {@code rolledBack} outlast a crash. */
   private static final class Client {
@@ -43,6 +59,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     boolean gone;
     boolean started;
     long applied;
+    int untakenBytes;
     Log.Fetch fetch;
 
     /** The reign that it is in, or 0. */
@@ -76,6 +93,10 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   /** How many clients think that they lead. */
   public long leaders() {
     return clients.values().stream().filter(client -> client.reign > 0).count();
+  }
+
+  public boolean leads(int node) {
+    return clients.get(node).reign > 0;
   }
 
   public long applied(int node) {
@@ -117,7 +138,9 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       case Log.Apply(long position, _) -> {
         client.applied = position;
         client.unapplied -= client.reign > 0 ? 1 : 0;
-        if (position % demand.pace() == 0) {
+        client.untakenBytes += demand.commandBytes();
+        if (position % demand.pace() == 0 || client.untakenBytes >= Log.PACE_BYTES) {
+          client.untakenBytes = 0;
           context.send(context.self(Log.REPLICA), new Log.Taken(position));
         }
       }
@@ -213,7 +236,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "propose at " + node,
           context -> {
             client.unapplied++;
-            ask(node, new Log.Propose(client.reign, "c" + ++proposals), context);
+            ask(node, new Log.Propose(client.reign, demand.command(++proposals)), context);
           });
     }
     if (confirms < demand.confirms()) {
@@ -240,6 +263,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     client.rolledBack = false;
     client.fetch = null;
     client.applied = position;
+    client.untakenBytes = 0;
     client.saved = position;
     ask(node, new Log.Open(position), context);
   }
