@@ -54,7 +54,7 @@ final class DataFolder implements AutoCloseable {
     folder = settings.folder;
     replicated = settings.replicated;
     this.health = health;
-    ownership = new Ownership(folder, "node " + settings.id + " of cluster " + settings.cluster);
+    ownership = new Ownership(folder, Ownership.ownerOf(settings.id, settings.cluster));
     try {
       Folders.create(folder);
       lock();

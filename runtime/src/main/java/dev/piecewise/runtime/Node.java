@@ -53,6 +53,7 @@ public final class Node implements AutoCloseable {
     folder = new DataFolder(settings, bindings, codec, health);
     arrivals = new Arrivals(directory, settings.local, health);
     network = new Network(settings.network(), codec, arrivals);
+    network.describeAs(settings.details);
     recorder = settings.recording.map(scope -> record(scope, codec));
     recorder.ifPresent(network::carry);
     settings.peers.forEach(network::meet);

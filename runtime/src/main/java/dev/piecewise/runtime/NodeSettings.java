@@ -24,6 +24,7 @@ public final class NodeSettings {
   final Path folder;
   final Map<Integer, InetSocketAddress> peers;
   Optional<Scope> recording = Optional.empty();
+  String details = "";
   int eventLoops = 1;
   boolean replicated;
   Set<Interface<?>> local = Set.of();
@@ -47,6 +48,12 @@ public final class NodeSettings {
     this.id = id;
     this.folder = folder;
     this.peers = Map.copyOf(peers);
+  }
+
+  /** What this node adds to its answer when it is asked which cluster it belongs to. */
+  public NodeSettings details(String text) {
+    details = text;
+    return this;
   }
 
   public NodeSettings eventLoops(int count) {

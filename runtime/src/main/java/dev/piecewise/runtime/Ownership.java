@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
@@ -22,11 +23,48 @@ import java.util.zip.CRC32C;
  * Whose a folder is. No peer can say, and a wrong guess would serve or erase a stranger's rows. So
  * the claim has a checksum, and is written twice in each of two files, and any one restores all.
  */
-record Ownership(Path folder, String owner) {
+public record Ownership(Path folder, String owner) {
   private static final List<String> FILES = List.of("owner", "owner.copy");
   private static final String FORMAT = "format 3, ";
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
   private static final int MOST_BYTES = 8 << 10;
+
+  static String ownerOf(int node, String cluster) {
+    return "node " + node + " of cluster " + cluster;
+  }
+
+  /** Empty unless the folder is in this version's format, and says that it is this node's. */
+  public static Optional<String> clusterOf(Path folder, int node) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return Optional.empty();
+    }
+    String prefix = FORMAT + ownerOf(node, "");
+    List<String> claims = new Ownership(folder, "").claims();
+    return claims.size() == 1 && claims.getFirst().startsWith(prefix)
+        ? Optional.of(claims.getFirst().substring(prefix.length()))
+        : Optional.empty();
+  }
+
+  /**
+   * Gives a closed folder's cluster a new identity. The copy is deleted first, so that the two
+   * files never disagree, whenever the process dies.
+   *
+   * @throws StartRefused if the folder does not have the old identity
+   */
+  public static void transfer(Path folder, int node, String from, String to) throws IOException {
+    new Ownership(folder, ownerOf(node, from)).claim(false);
+    Files.delete(folder.resolve(FILES.getLast()));
+    Folders.force(folder);
+    new Ownership(folder, ownerOf(node, to)).mend();
+  }
+
+  private List<String> claims() throws IOException {
+    var claims = new ArrayList<String>();
+    for (String name : FILES) {
+      claims.addAll(claimsIn(read(name)));
+    }
+    return claims.stream().distinct().toList();
+  }
 
   /**
    * Claims a new folder, or mends the claim on one that is this owner's.
@@ -35,10 +73,7 @@ record Ownership(Path folder, String owner) {
    * @throws StartRefused if it is or may be another's
    */
   void claim(boolean isNew) throws IOException {
-    var claims = new ArrayList<String>();
-    for (String name : FILES) {
-      claims.addAll(claimsIn(read(name)));
-    }
+    List<String> claims = claims();
     if (claims.isEmpty() && !isNew) {
       throw new StartRefused(
           folder

@@ -36,13 +36,14 @@ final class Joining {
    * The cluster, with this node in it. The description is kept in the data folder, so that a
    * restart needs neither the directory nor the contact.
    */
-  ClusterConfig enter(Path data) throws IOException, InterruptedException {
+  ClusterConfig enter(Path data, TuningOptions tuning) throws IOException, InterruptedException {
     Path file = data.resolve("cluster.json");
     if (Files.exists(file)) {
       return Folders.readConfig(file);
     }
     ClusterConfig.Member self = self();
     ClusterConfig config = Survey.configAt(Exit.onBadInput(() -> Address.parse(contact)));
+    requireAllowed(tuning, config);
     if (idIn(config).isEmpty()) {
       Ports.requireFree(List.of(self));
       Petition.requireDone(Petition.toJoin(self).put(Survey.of(config), LIMIT));
@@ -54,6 +55,11 @@ final class Joining {
     Files.createDirectories(data);
     Folders.writeConfig(file, config);
     return config;
+  }
+
+  /** A node that would be refused for its settings must not be given an id first. */
+  private static void requireAllowed(TuningOptions tuning, ClusterConfig config) {
+    Exit.onBadInput(() -> config.withTuning(tuning.applyTo(config.tuning())));
   }
 
   Optional<Integer> idIn(ClusterConfig config) {

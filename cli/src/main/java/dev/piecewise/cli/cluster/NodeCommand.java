@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.Bootstrap;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -28,8 +30,9 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs one node in the foreground, for real machines.",
       "Every node gets the same description of the cluster, from a file or from flags. To make a"
-          + " new cluster, first run this once with --found for each node. A node that starts on an"
-          + " empty folder never founds anything: it waits to copy its shards from the others.",
+          + " new cluster, first run this once with --found for each node, and then start them all."
+          + " A node that starts on an empty folder never founds anything: it waits to copy its"
+          + " shards from the others.",
       "A new node enters a running cluster with --join, and is started the same way ever after."
     })
 public final class NodeCommand implements Callable<Integer> {
@@ -116,7 +119,8 @@ public final class NodeCommand implements Callable<Integer> {
     if (joining == null ? givenId == null : givenId != null || found) {
       throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
     }
-    ClusterConfig given = joining == null ? Exit.onBadInput(this::described) : joining.enter(data);
+    ClusterConfig given =
+        joining == null ? Exit.onBadInput(this::described) : joining.enter(data, tuning);
     ClusterConfig config = Exit.onBadInput(() -> tuned(given));
     int id =
         joining == null
@@ -129,6 +133,12 @@ public final class NodeCommand implements Callable<Integer> {
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
     }
+    if (found && config.founding() != null) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "this file describes a cluster that has been founded: to found another, remove the field"
+              + " \"founding\".");
+    }
     if (found) {
       try (Cargo cargo = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
         StoreNode.found(config, id, data, Optional.ofNullable(cargo));
@@ -136,21 +146,28 @@ public final class NodeCommand implements Callable<Integer> {
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
+    // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
+    var ended = new FutureTask<>(() -> System.in.transferTo(OutputStream.nullOutputStream()));
+    if (untilEndOfInput) {
+      Thread.ofPlatform().daemon().name("input").start(ended);
+    }
+    var bootstrap = new Bootstrap(config, id, data);
+    // A node that has joined takes its description from the very folder that is in question.
+    Optional<ClusterConfig> founded = bootstrap.run(joining != null, ended::isDone);
+    if (founded.isEmpty()) {
+      return Exit.HELD;
+    }
     // The operator vouched for the folder as it was, not for what a later fault leaves of it.
     var vouched = new AtomicBoolean(acceptRisk);
     Keeper.keep(
         data,
         onFailure -> {
-          StoreNode node = StoreNode.start(config, id, data, onFailure);
+          StoreNode node = StoreNode.start(founded.get(), id, data, onFailure);
           return vouched.getAndSet(false) ? node.acceptRisk() : node;
         });
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
-    // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
-    if (untilEndOfInput) {
-      System.in.transferTo(OutputStream.nullOutputStream());
-    } else {
-      Thread.currentThread().join();
-    }
+    bootstrap.awaitConfirmation(ended::isDone);
+    ended.get();
     return Exit.HELD;
   }
 
@@ -172,7 +189,6 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private ClusterConfig tuned(ClusterConfig given) {
-    return new ClusterConfig(
-        given.name(), given.shards(), given.nodes(), tuning.applyTo(given.tuning()));
+    return given.withTuning(tuning.applyTo(given.tuning()));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Founding;
 import dev.piecewise.store.server.node.Tuning;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -59,13 +60,16 @@ public final class ShapeOptions {
   }
 
   private ClusterConfig fresh() {
-    return config(
-        UUID.randomUUID().toString(),
-        requireNonNullElse(nodes, 3),
-        requireNonNullElse(shards, 16),
-        requireNonNullElse(coordinators, 0),
-        requireNonNullElse(port, 7400),
-        Tuning.DEFAULT);
+    ClusterConfig config =
+        config(
+            UUID.randomUUID().toString(),
+            requireNonNullElse(nodes, 3),
+            requireNonNullElse(shards, 16),
+            requireNonNullElse(coordinators, 0),
+            requireNonNullElse(port, 7400),
+            Tuning.DEFAULT);
+    // One command prepares every folder, so the nodes need not agree on an id among themselves.
+    return config.foundedAs(Founding.draw(config.tuning()));
   }
 
   /** A script that repeats the founding flags still works once nodes have been added. */
@@ -87,8 +91,7 @@ public final class ShapeOptions {
       member = was.joined() ? member.asJoined() : member;
       members.add(was.removed() ? member.asRemoved() : member);
     }
-    return new ClusterConfig(
-        before.name(), before.shards(), members, tuning.applyTo(before.tuning()));
+    return before.withNodes(members).withTuning(tuning.applyTo(before.tuning()));
   }
 
   private static void requireUnchanged(String flag, Integer given, int founded) {

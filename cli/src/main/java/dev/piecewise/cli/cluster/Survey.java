@@ -90,13 +90,12 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
       List<Integer> ids,
       Duration patience,
       Map<Integer, NodeReport> reports) {
-    String identity = config.identity();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int id : ids) {
         threads.execute(
             () ->
                 ask(config.node(id).client(), "NODE", NodeReport.class, patience)
-                    .filter(report -> report.identity().equals(identity) && report.id() == id)
+                    .filter(report -> config.matches(report.identity()) && report.id() == id)
                     .ifPresent(report -> reports.put(id, report)));
       }
     }

@@ -15,7 +15,9 @@ final class TuningOptions {
   @Option(
       names = "--retention",
       paramLabel = "SECONDS",
-      description = "How long the outcome of an id is remembered. Default: 3600.")
+      description =
+          "How long the outcome of an id is remembered. It is fixed when the cluster is founded."
+              + " Default: 3600.")
   private Integer retentionSeconds;
 
   @Option(
@@ -96,7 +98,7 @@ final class TuningOptions {
     RecordingPlan recording = before.recording();
     return new Tuning(
         requireNonNullElse(allowFlush, before.allowFlush()),
-        requireNonNullElse(retentionSeconds, before.retentionSeconds()),
+        retentionSeconds == null ? before.retentionSeconds() : retentionSeconds,
         requireNonNullElse(saveEvery, before.saveEvery()),
         requireNonNullElse(threads, before.threads()),
         requireNonNullElse(syncDelayMicros, before.syncDelayMicros()),

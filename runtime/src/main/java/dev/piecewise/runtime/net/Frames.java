@@ -25,6 +25,11 @@ final class Frames {
   /** The same, after the life and the stamp of the sender's {@link CausalClock}. */
   static final byte STAMPED_MESSAGES = 5;
 
+  /** An {@link Inquiry}, in place of the handshake. It has no payload. */
+  static final byte INQUIRY = 16;
+
+  static final byte INQUIRY_ANSWER = 17;
+
   /** A frame of messages takes no more once it is this large. */
   static final int FULL_BYTES = 256 << 10;
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -86,6 +87,12 @@ final class Link extends ByteToMessageDecoder {
       return;
     }
     tookFrame = true;
+    if (!greeted && !dialled && frame.getByte(frame.readerIndex()) == Frames.INQUIRY) {
+      in.skipBytes(in.readableBytes());
+      channel.config().setAutoRead(false);
+      channel.writeAndFlush(network.answer().toFrame()).addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
     if (!greeted) {
       greet(Hello.read(frame));
       return;

@@ -84,6 +84,7 @@ public final class Network implements AutoCloseable {
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
   private CausalClock clock = CausalClock.NONE;
+  private String details = "";
   private boolean flushScheduled;
   private volatile long nextComplaintNanos = System.nanoTime();
 
@@ -96,6 +97,15 @@ public final class Network implements AutoCloseable {
   /** Has every frame of messages carry a clock. Called before any other thread is about. */
   public void carry(CausalClock nodeClock) {
     clock = nodeClock;
+  }
+
+  /** Sets the details with which an {@link Inquiry} is answered. Called before {@link #listen}. */
+  public void describeAs(String text) {
+    details = text;
+  }
+
+  Inquiry.Answer answer() {
+    return new Inquiry.Answer(settings.node(), settings.cluster(), details);
   }
 
   CausalClock clock() {
@@ -308,7 +318,9 @@ public final class Network implements AutoCloseable {
 
   void vet(Hello hello) {
     if (!hello.cluster().equals(settings.cluster())) {
-      throw new CorruptedFrameException("it belongs to another cluster");
+      throw new CorruptedFrameException(
+          "it belongs to another cluster, %s, and this node to %s"
+              .formatted(hello.cluster().replaceAll("\\p{Cntrl}", "?"), settings.cluster()));
     }
     if (hello.to() != settings.node() || hello.from() == settings.node()) {
       throw new CorruptedFrameException(

@@ -11,7 +11,11 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.channels.UnresolvedAddressException;
 
 /** Netty's best transport on this system: epoll where there is one, and otherwise NIO. */
@@ -27,6 +31,22 @@ public final class Transport {
 
   public static Class<? extends ServerSocketChannel> serverChannel() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** A blocking listener, for the time before a node's event loops exist. */
+  public static ServerSocket listenOn(InetSocketAddress address) throws IOException {
+    if (address.isUnresolved()) {
+      throw new IOException(new UnresolvedAddressException());
+    }
+    var listener = new ServerSocket();
+    try {
+      listener.setReuseAddress(true);
+      listener.bind(address, NetUtil.SOMAXCONN);
+      return listener;
+    } catch (IOException failure) {
+      listener.close();
+      throw failure;
+    }
   }
 
   /** Why an address could not be bound, in the same words on every transport. */

@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member.Addresses;
 import dev.piecewise.store.contracts.placement.Member.Role;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,8 +18,15 @@ import java.util.stream.IntStream;
  * change between starts, and a node learns of those that have joined even if they are not listed.
  *
  * @param nodes a node's id is its place in this list
+ * @param founding null in the description from which a cluster is founded. A node then learns it
+ *     from its folder or its peers: see {@link Bootstrap}
  */
-public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning tuning) {
+public record ClusterConfig(
+    String name,
+    int shards,
+    List<Member> nodes,
+    Tuning tuning,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Founding founding) {
   /**
    * One node.
    *
@@ -73,6 +81,17 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
         "the nodes that have joined come after the founders");
     nodes = List.copyOf(nodes);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULT);
+    Integer asked = tuning.retentionSeconds();
+    if (founding != null && asked != null && asked != founding.retentionSeconds()) {
+      throw new IllegalArgumentException(
+          "the cluster's retention time was fixed at %d s when it was founded, so it cannot be %d s"
+              .formatted(founding.retentionSeconds(), asked));
+    }
+  }
+
+  /** A description that does not name its founding. */
+  public ClusterConfig(String name, int shards, List<Member> nodes, Tuning tuning) {
+    this(name, shards, nodes, tuning, null);
   }
 
   public Member node(int id) {
@@ -175,11 +194,24 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
   }
 
   public ClusterConfig named(String other) {
-    return new ClusterConfig(other, shards, nodes, tuning);
+    return new ClusterConfig(other, shards, nodes, tuning, founding);
   }
 
   public ClusterConfig withNodes(List<Member> others) {
-    return new ClusterConfig(name, shards, others, tuning);
+    return new ClusterConfig(name, shards, others, tuning, founding);
+  }
+
+  public ClusterConfig withTuning(Tuning other) {
+    return new ClusterConfig(name, shards, nodes, other, founding);
+  }
+
+  public ClusterConfig foundedAs(Founding decided) {
+    return new ClusterConfig(name, shards, nodes, tuning, decided);
+  }
+
+  Duration retention() {
+    return Duration.ofSeconds(
+        founding == null ? Founding.retentionSecondsOf(tuning) : founding.retentionSeconds());
   }
 
   /**
@@ -187,6 +219,20 @@ public record ClusterConfig(String name, int shards, List<Member> nodes, Tuning 
    * so a mistyped number of shards cannot send keys to the wrong ones.
    */
   public String identity() {
+    return founding == null
+        ? layout()
+        : layout() + new Affiliation.Bound(founding, List.of()).suffix();
+  }
+
+  /** Whether a node with that identity is of this cluster, as far as this description says. */
+  public boolean matches(String identity) {
+    return founding == null
+        ? Affiliation.parse(this, identity, "").isPresent()
+        : identity.equals(identity());
+  }
+
+  /** The part of the identity that two foundings from one description share. */
+  String layout() {
     return "%s/%d-shards/%08x".formatted(name, shards, founders().hashCode());
   }
 

@@ -156,7 +156,12 @@ final class Rehearsal {
     while (!free.isEmpty()) {
       members.add(new ClusterConfig.Member(free.removeFirst(), free.removeFirst(), false));
     }
-    return new ClusterConfig(UUID.randomUUID().toString(), SHARDS, members, Tuning.DEFAULT);
+    return new ClusterConfig(
+        UUID.randomUUID().toString(),
+        SHARDS,
+        members,
+        Tuning.DEFAULT,
+        Founding.draw(Tuning.DEFAULT));
   }
 
   private static Address freeAddress() throws IOException {

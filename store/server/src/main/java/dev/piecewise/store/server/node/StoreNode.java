@@ -2,6 +2,7 @@ package dev.piecewise.store.server.node;
 
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
+import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.net.Transport;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,8 @@ public final class StoreNode implements AutoCloseable {
   /**
    * Makes an empty folder that of a founder. Nothing else does: were a node to found its shards
    * whenever it had none, erased folders could outvote the last good one with an empty store.
+   *
+   * <p>Unless the description names the founding, {@link Bootstrap} decides it at the first start.
    */
   public static void found(ClusterConfig config, int id, Path folder, Optional<Cargo> cargo) {
     if (config.node(id).joined()) {
@@ -84,6 +88,21 @@ public final class StoreNode implements AutoCloseable {
         }
       }
     }
+    // The nonce comes last, so that a folder that was left half made founds nothing.
+    if (config.founding() == null && config.founders().contains(id)) {
+      var prepared = new Affiliation.Prepared(Founding.draw(config.tuning()));
+      try {
+        Ownership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
+      } catch (IOException failure) {
+        throw new StartRefused(
+            "Cannot use " + folder + ": " + Folders.explain(failure) + ".", failure);
+      }
+    }
+  }
+
+  /** Claims a folder that is new, and refuses one that is another's. */
+  static void claim(ClusterConfig config, int id, Path folder) {
+    new StoreNode(config, id, folder, settings -> settings).close();
   }
 
   /**
@@ -95,6 +114,7 @@ public final class StoreNode implements AutoCloseable {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
     }
+    Objects.requireNonNull(config.founding(), "machines run only in a cluster that is founded");
     RecordingPlan recording = config.tuning().recording();
     var started =
         new StoreNode(
@@ -119,17 +139,18 @@ public final class StoreNode implements AutoCloseable {
     admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
-            address.resolve(),
-            config.tuning().allowFlush(),
-            config.tuning().retention(),
-            admin::answer);
+            address.resolve(), config.tuning().allowFlush(), config.retention(), admin::answer);
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {
-      throw new StartRefused(
-          "Cannot listen for clients on " + address + ": " + Transport.explain(failure) + ".",
-          failure);
+      throw cannotListen("clients", address, failure);
     }
+  }
+
+  static StartRefused cannotListen(String whom, Address address, IOException failure) {
+    return new StartRefused(
+        "Cannot listen for %s on %s: %s.".formatted(whom, address, Transport.explain(failure)),
+        failure);
   }
 
   /** Begins to {@linkplain Voucher vouch} for this node's disk. */
@@ -166,6 +187,7 @@ public final class StoreNode implements AutoCloseable {
     Map<Integer, InetSocketAddress> peers = new HashMap<>();
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
+        .details(Bootstrap.noncesIn(folder))
         .local(Set.of(Log.REPLICA, Log.CLIENT, Table.REPLICA, Table.CLIENT, Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())

@@ -1,15 +1,16 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.placement.PlacementSettings;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The settings that may change from one start to the next. A null takes the default.
+ * The settings that may change from one start to the next. No promise rests on their being the same
+ * on every node. A null takes the default.
  *
  * @param allowFlush whether clients may use {@code FLUSHALL}
- * @param retentionSeconds how long the outcome of an id is remembered
+ * @param retentionSeconds the one exception: it is fixed at the {@link Founding}. It stays null if
+ *     it is not given, and later on it must be null or the cluster's
  * @param saveEvery the commands that a replica applies before it saves its table and cuts its log
  * @param threads each node's event loops; 0 for as many as suit its processors
  * @param syncDelayMicros added to each sync, to measure as if on a slower disk
@@ -38,7 +39,6 @@ public record Tuning(
 
   public Tuning {
     allowFlush = Objects.requireNonNullElse(allowFlush, false);
-    retentionSeconds = Objects.requireNonNullElse(retentionSeconds, 3_600);
     saveEvery = Objects.requireNonNullElse(saveEvery, 20_000);
     threads = Objects.requireNonNullElse(threads, 0);
     syncDelayMicros = Objects.requireNonNullElse(syncDelayMicros, 0);
@@ -55,7 +55,8 @@ public record Tuning(
     ClusterConfig.require(suspectAfterMillis > 0, "the wait before a suspicion must be above zero");
     ClusterConfig.require(balanceAfterSeconds >= 0, "the balancer's wait cannot be negative");
     ClusterConfig.require(splitAtKeys >= 0, "the keys to split at cannot be negative");
-    ClusterConfig.require(retentionSeconds > 0, "the retention time must be above zero");
+    ClusterConfig.require(
+        retentionSeconds == null || retentionSeconds > 0, "the retention time must be above zero");
     ClusterConfig.require(saveEvery > 0, "the commands between saves must be above zero");
     ClusterConfig.require(threads >= 0, "the number of threads cannot be negative");
     ClusterConfig.require(
@@ -65,9 +66,5 @@ public record Tuning(
   PlacementSettings placement() {
     return PlacementSettings.production(
         repairAfterSeconds, balance ? Optional.of(balanceAfterSeconds) : Optional.empty());
-  }
-
-  Duration retention() {
-    return Duration.ofSeconds(retentionSeconds);
   }
 }

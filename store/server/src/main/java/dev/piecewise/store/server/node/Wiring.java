@@ -102,8 +102,7 @@ final class Wiring {
     // The shared log's index takes a fraction of the heap for each byte that is kept on disk.
     var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
     var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
-    var participant =
-        dev.piecewise.store.participant.Settings.production(config.tuning().retention());
+    var participant = dev.piecewise.store.participant.Settings.production(config.retention());
     return List.of(
         bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
             .storing(Storage.SHARED_LOG)

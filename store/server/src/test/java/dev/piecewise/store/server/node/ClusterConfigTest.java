@@ -55,7 +55,7 @@ class ClusterConfigTest {
     ClusterConfig config = Json.read(FILE, ClusterConfig.class);
 
     assertThat(config.tuning().allowFlush()).isTrue();
-    assertThat(config.tuning().retentionSeconds()).isEqualTo(3_600);
+    assertThat(config.retention()).hasSeconds(3_600);
     assertThat(config.shardMap().ownerOf(0).nodes()).containsExactly(1);
     assertThat(Json.read(Json.write(config), ClusterConfig.class)).isEqualTo(config);
   }

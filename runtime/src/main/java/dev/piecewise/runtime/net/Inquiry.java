@@ -1,0 +1,127 @@
+package dev.piecewise.runtime.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Asks a peer port which cluster its node belongs to. Unlike the handshake, this works between
+ * nodes of different clusters, and with a node that has not started its {@link Network} yet.
+ */
+public final class Inquiry {
+  private static final int MAX_ANSWER_BYTES = 1 << 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** {@code details} is any text that the application wants others to see. */
+  public record Answer(int node, String cluster, String details) {
+    ByteBuf toFrame() {
+      ByteBuf frame = Frames.begin(Frames.INQUIRY_ANSWER, 0);
+      frame.writeInt(Hello.FORMAT_VERSION).writeInt(node);
+      frame.writeCharSequence(cluster + "\n" + details, UTF_8);
+      return Frames.seal(frame);
+    }
+
+    /** Empty unless the frame is an answer in this version's format. */
+    static Optional<Answer> read(ByteBuf frame) {
+      if (frame.readableBytes() <= 2 * Integer.BYTES
+          || frame.readByte() != Frames.INQUIRY_ANSWER
+          || frame.readInt() != Hello.FORMAT_VERSION) {
+        return Optional.empty();
+      }
+      int node = frame.readInt();
+      String[] text = frame.toString(UTF_8).split("\n", 2);
+      return text.length == 2 ? Optional.of(new Answer(node, text[0], text[1])) : Optional.empty();
+    }
+  }
+
+  private Inquiry() {}
+
+  /** Blocks. Empty if no answer comes in time. Like any peer, it dials from its node's host. */
+  public static Optional<Answer> ask(InetSocketAddress own, InetSocketAddress peer) {
+    try (var socket = new Socket()) {
+      socket.bind(new InetSocketAddress(own.getAddress(), 0));
+      socket.connect(peer, (int) TIMEOUT.toMillis());
+      write(socket, Frames.empty(Frames.INQUIRY));
+      return Answer.read(read(socket, MAX_ANSWER_BYTES));
+    } catch (IOException | CorruptedFrameException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Answers inquiries, and nothing else, until it is closed. */
+  public static final class Responder implements AutoCloseable {
+    private final ServerSocket listener;
+    private final Answer answer;
+    private final Thread acceptor;
+
+    public Responder(InetSocketAddress address, Answer answer) throws IOException {
+      this.answer = answer;
+      listener = Transport.listenOn(address);
+      acceptor = Thread.ofVirtual().start(this::accept);
+    }
+
+    private void accept() {
+      while (!listener.isClosed()) {
+        try {
+          Socket socket = listener.accept();
+          Thread.ofVirtual().start(() -> respond(socket));
+        } catch (IOException _) {
+          // Either this is being closed, or the inquirer will ask again.
+        }
+      }
+    }
+
+    private void respond(Socket socket) {
+      try (socket) {
+        if (read(socket, Hello.MAX_BYTES).readByte() == Frames.INQUIRY) {
+          write(socket, answer.toFrame());
+        }
+      } catch (IOException | CorruptedFrameException _) {
+        // It was no inquirer, or it will ask again.
+      }
+    }
+
+    /** The port is free when this returns. */
+    @Override
+    public void close() throws IOException {
+      listener.close();
+      try {
+        acceptor.join();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private static void write(Socket socket, ByteBuf frame) throws IOException {
+    try {
+      frame.readBytes(socket.getOutputStream(), frame.readableBytes());
+    } finally {
+      frame.release();
+    }
+  }
+
+  private static ByteBuf read(Socket socket, int maxBytes) throws IOException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    ByteBuf received = Unpooled.wrappedBuffer(new byte[0]);
+    var chunk = new byte[4096];
+    ByteBuf frame;
+    while ((frame = Frames.take(received, maxBytes)) == null) {
+      int length = socket.getInputStream().read(chunk);
+      if (length < 0 || System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("the frame did not arrive");
+      }
+      received = Unpooled.copiedBuffer(received, Unpooled.wrappedBuffer(chunk, 0, length));
+    }
+    return frame;
+  }
+}

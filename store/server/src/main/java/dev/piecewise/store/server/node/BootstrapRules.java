@@ -1,0 +1,166 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.store.server.node.Affiliation.Bound;
+import dev.piecewise.store.server.node.Affiliation.Prepared;
+import dev.piecewise.store.server.node.Affiliation.Unbound;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * What a node concludes from its own folder and from what the other nodes say of theirs.
+ *
+ * <ul>
+ *   <li>The first founder draws the cluster's id once every founder has shown a prepared folder.
+ *       Nobody else ever draws one, so the founders cannot disagree.
+ *   <li>A prepared folder binds itself only to a founding that lists its nonce. So a folder left
+ *       from an earlier founding can never take a new cluster over.
+ *   <li>An unbound folder binds itself to the founding that most nodes belong to, once the nodes
+ *       that are silent could not change that.
+ *   <li>A node stops if most nodes belong to something else. This only makes the mistake plain: it
+ *       is the handshake that keeps two foundings apart.
+ * </ul>
+ *
+ * @param nodes the id of every node that has not been removed
+ * @param founders those that were given shards at the founding
+ */
+record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
+  sealed interface Decision {}
+
+  /** The folder is to be bound like this. For one that is bound already, most nodes agree. */
+  record Accept(Bound bound) implements Decision {}
+
+  /** Nothing can be concluded yet. */
+  record Undecided(String reason) implements Decision {}
+
+  /** The folder is not of the cluster that most nodes belong to. */
+  record Refuse(String reason) implements Decision {}
+
+  /** {@code answers} has each node that answered, and always this one. */
+  Decision decide(Map<Integer, Affiliation> answers) {
+    return switch (answers.get(self)) {
+      case Unbound _ -> adopt(answers);
+      case Prepared own -> found(own, answers);
+      case Bound own -> confirm(own, answers);
+    };
+  }
+
+  private Decision adopt(Map<Integer, Affiliation> answers) {
+    List<Integer> silent = nodes.stream().filter(node -> !answers.containsKey(node)).toList();
+    for (Bound candidate : boundAmong(answers)) {
+      List<Integer> rivals = those(answers, other -> isRival(candidate, other));
+      if (members(candidate, answers).size() > rivals.size() + silent.size()) {
+        return new Accept(candidate);
+      }
+    }
+    if (boundAmong(answers).isEmpty()) {
+      return new Undecided(
+          "its folder has no cluster's data, and no node that answers belongs to a founded"
+              + " cluster");
+    }
+    Bound first = boundAmong(answers).getFirst();
+    return new Undecided(
+        ("its folder has no cluster's data, and it cannot tell which cluster to copy: nodes %s"
+                + " belong to founding %s, nodes %s do not, and nodes %s are silent. To name the"
+                + " cluster, start this node once with --join and the address of a member")
+            .formatted(
+                members(first, answers),
+                first.founding().id(),
+                those(answers, other -> isRival(first, other)),
+                silent));
+  }
+
+  private Decision found(Prepared own, Map<Integer, Affiliation> answers) {
+    for (Bound candidate : boundAmong(answers)) {
+      if (candidate.includes(own)) {
+        return new Accept(candidate);
+      }
+    }
+    // A node that has lost its list of nonces says nothing about this folder.
+    List<Integer> foreign =
+        those(answers, other -> other instanceof Bound bound && !bound.nonces().isEmpty());
+    if (isMost(foreign)) {
+      return new Refuse(
+          ("was prepared by --found, but nodes %s belong to a cluster that was founded without it."
+                  + " To make this node a member of that cluster, start it on an empty folder")
+              .formatted(foreign));
+    }
+    List<Integer> missing =
+        founders.stream().filter(node -> !(answers.get(node) instanceof Prepared)).toList();
+    if (!missing.isEmpty()) {
+      return new Undecided(
+          ("a new cluster needs all its founders, each on a folder that --found has just prepared."
+                  + " Nodes %s are silent, nodes %s were not prepared, and nodes %s have folders"
+                  + " from another founding")
+              .formatted(
+                  missing.stream().filter(node -> !answers.containsKey(node)).toList(),
+                  missing.stream().filter(node -> answers.get(node) instanceof Unbound).toList(),
+                  missing.stream().filter(node -> answers.get(node) instanceof Bound).toList()));
+    }
+    List<Founding> proposals =
+        founders.stream().map(node -> ((Prepared) answers.get(node)).proposal()).toList();
+    List<Integer> retentions = proposals.stream().map(Founding::retentionSeconds).toList();
+    if (retentions.stream().distinct().count() > 1) {
+      return new Undecided(
+          ("the founders %s were prepared with the retention times %s. Erase their folders, and"
+                  + " run --found with the same settings on each")
+              .formatted(founders, retentions));
+    }
+    if (self != founders.getFirst()) {
+      return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");
+    }
+    return new Accept(
+        new Bound(own.proposal().redrawn(), proposals.stream().map(Founding::id).toList()));
+  }
+
+  private Decision confirm(Bound own, Map<Integer, Affiliation> answers) {
+    List<Integer> rivals = those(answers, other -> isRival(own, other));
+    if (isMost(rivals)) {
+      return new Refuse(
+          ("is from another founding of this cluster (%s) than the folders of nodes %s. Give this"
+                  + " node its own folder or an empty one. If this folder is the right one, replace"
+                  + " theirs instead")
+              .formatted(own.founding().id(), rivals));
+    }
+    return 2 * members(own, answers).size() >= nodes.size()
+        ? new Accept(own)
+        : new Undecided("too few nodes have confirmed its founding");
+  }
+
+  /** Whether another folder belongs to a different founding, or is waiting for one. */
+  private static boolean isRival(Bound bound, Affiliation other) {
+    return switch (other) {
+      case Unbound _ -> false;
+      case Prepared prepared -> !bound.nonces().isEmpty() && !bound.includes(prepared);
+      case Bound peer -> !peer.founding().equals(bound.founding());
+    };
+  }
+
+  private static List<Integer> members(Bound bound, Map<Integer, Affiliation> answers) {
+    return those(
+        answers, other -> other instanceof Bound peer && peer.founding().equals(bound.founding()));
+  }
+
+  /** Those that know their nonces come first, so that the list is passed on. */
+  private static List<Bound> boundAmong(Map<Integer, Affiliation> answers) {
+    return answers.values().stream()
+        .filter(Bound.class::isInstance)
+        .map(Bound.class::cast)
+        .distinct()
+        .sorted(Comparator.comparing(bound -> bound.nonces().isEmpty()))
+        .toList();
+  }
+
+  private static List<Integer> those(
+      Map<Integer, Affiliation> answers, Predicate<Affiliation> condition) {
+    return answers.keySet().stream()
+        .filter(node -> condition.test(answers.get(node)))
+        .sorted()
+        .toList();
+  }
+
+  private boolean isMost(List<Integer> some) {
+    return 2 * some.size() > nodes.size();
+  }
+}
