@@ -32,11 +32,13 @@ final class Clerk {
 
   private final Register register;
   private final Roll roll;
+  private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
-  Clerk(Register register, Roll roll, PlacementSettings settings) {
+  Clerk(Register register, Roll roll, TaskMonitor tasks, PlacementSettings settings) {
     this.register = register;
     this.roll = roll;
+    this.tasks = tasks;
     this.settings = settings;
   }
 
@@ -132,7 +134,7 @@ final class Clerk {
   }
 
   private Ruling begin(Group withTask) {
-    if (chart().tasks() >= settings.mostTasks()) {
+    if (tasks.active().size() >= settings.mostTasks()) {
       return new Later();
     }
     register.put(withTask);

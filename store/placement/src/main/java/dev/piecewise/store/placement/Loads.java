@@ -14,7 +14,6 @@ final class Loads {
   private final Chart chart;
   private final int[] replicas;
   private final int[] leaders;
-  private final int[] arriving;
   private final int groupSize;
 
   /** The nodes that may take a replica, the emptiest first. */
@@ -26,14 +25,12 @@ final class Loads {
     int nodes = chart.members().size();
     replicas = new int[nodes];
     leaders = new int[nodes];
-    arriving = new int[nodes];
     for (Group group : chart.groups()) {
       List<Integer> destination = group.destination();
       if (group.id() != Group.DIRECTORY && !destination.isEmpty()) {
         leaders[destination.getFirst()]++;
         for (int node : destination) {
           replicas[node]++;
-          arriving[node] += group.members().contains(node) ? 0 : 1;
         }
       }
     }
@@ -66,11 +63,6 @@ final class Loads {
 
   int leadersOn(int node) {
     return leaders[node];
-  }
-
-  /** How many replicas are being copied to a node. */
-  int arrivingAt(int node) {
-    return arriving[node];
   }
 
   /** The emptiest free node that is not one of these. */

@@ -10,7 +10,8 @@ import java.util.Optional;
  * @param tick how often a host reports
  * @param resend how often an order is repeated
  * @param replicas how many a group should have, if there are enough nodes
- * @param mostTasks moves and splits under way at once; half of them are kept for operators
+ * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
+ *     kept for operators
  * @param mostReceipts how many requests are remembered by their ids
  */
 public record PlacementSettings(

@@ -5,12 +5,14 @@ import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Begins the moves that nobody asks for: off dead and drained nodes first, and then towards an even
@@ -23,14 +25,16 @@ final class Planner {
 
   private final Register register;
   private final Roll roll;
+  private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
   /** The ticks for which the balancer must still keep out of an operator's way. */
   private int calm;
 
-  Planner(Register register, Roll roll, PlacementSettings settings) {
+  Planner(Register register, Roll roll, TaskMonitor tasks, PlacementSettings settings) {
     this.register = register;
     this.roll = roll;
+    this.tasks = tasks;
     this.settings = settings;
     keepCalm();
   }
@@ -52,7 +56,7 @@ final class Planner {
   }
 
   void plan(Context context) {
-    while (2 * register.draft().tasks() < settings.mostTasks()) {
+    while (2 * tasks.active().size() < settings.mostTasks()) {
       Optional<Group> next = next(register.draft(), context);
       if (next.isEmpty()) {
         return;
@@ -99,7 +103,7 @@ final class Planner {
                                 && to.stream().noneMatch(roll::isDead))
                     .map(group::aimedAt)
                     .stream())
-        .filter(move -> fits(move, loads))
+        .filter(this::fits)
         .findFirst();
   }
 
@@ -114,11 +118,19 @@ final class Planner {
             .filter(group -> free.containsAll(group.members()))
             .toList();
     Optional<Group> move = Balance.replicas(movable, loads);
-    return move.isPresent() ? move.filter(it -> fits(it, loads)) : Balance.leaders(movable, loads);
+    return move.isPresent() ? move.filter(this::fits) : Balance.leaders(movable, loads);
   }
 
-  private static boolean fits(Group move, Loads loads) {
-    return move.destination().stream()
-        .allMatch(node -> move.members().contains(node) || loads.arrivingAt(node) < MOST_ARRIVING);
+  private boolean fits(Group move) {
+    List<Integer> arriving =
+        tasks.active().stream()
+            .filter(group -> group.id() != Group.DIRECTORY)
+            .flatMap(Planner::newcomers)
+            .toList();
+    return newcomers(move).allMatch(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
+  }
+
+  private static Stream<Integer> newcomers(Group move) {
+    return move.destination().stream().filter(node -> !move.members().contains(node));
   }
 }

@@ -25,6 +25,7 @@ final class Reign {
   private final PlacementSettings settings;
   private final Register register;
   private final Roll roll;
+  private final TaskMonitor tasks;
   private final Clerk clerk;
   private final Foreman foreman;
   private final Planner planner;
@@ -40,9 +41,10 @@ final class Reign {
     this.settings = settings;
     this.register = register;
     roll = new Roll(register, settings.patience());
-    clerk = new Clerk(register, roll, settings);
+    tasks = new TaskMonitor(register, roll, settings.patience());
+    clerk = new Clerk(register, roll, tasks, settings);
     foreman = new Foreman(register, roll, settings);
-    planner = new Planner(register, roll, settings);
+    planner = new Planner(register, roll, tasks, settings);
   }
 
   void begin(Context context) {
@@ -64,7 +66,7 @@ final class Reign {
     if (member == null || member.role() == Member.Role.REMOVED) {
       return;
     }
-    boolean readier = roll.hear(report.node(), report.ready());
+    boolean readier = roll.hear(report.node(), report.known(), report.ready());
     boolean isOwn = report.node() == context.self().node();
     if (!abreast && isOwn && report.known() <= register.draft().epoch()) {
       abreast = true;
@@ -81,6 +83,9 @@ final class Reign {
   }
 
   void hear(Resharding.Report report, Context context) {
+    if (report instanceof Resharding.Weight answer) {
+      tasks.hear(answer);
+    }
     if (abreast && foreman.hear(report, context)) {
       planner.plan(context);
     }
@@ -134,6 +139,7 @@ final class Reign {
       case TICK -> {
         roll.tick(register.draft().members().size());
         planner.tick();
+        tasks.tick(context);
         hailTheSilent(context);
         if (mayChange()) {
           foreman.giveUpOnTheDead(context);

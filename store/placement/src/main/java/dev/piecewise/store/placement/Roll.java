@@ -23,12 +23,17 @@ final class Roll {
     this.patience = patience;
   }
 
-  /** Returns whether the node is ready for more than it was. */
-  boolean hear(int node, long epoch) {
-    silence.remove(node);
+  /**
+   * Returns whether the node is ready for more than it was. A node that keeps reporting a chart
+   * which it cannot store counts as silent: its disk hangs, and moves to it would never end.
+   */
+  boolean hear(int node, long known, long epoch) {
     boolean readier = !isReady(node, epoch);
     if (readier) {
       ready.put(node, epoch);
+    }
+    if (readier || epoch >= known) {
+      silence.remove(node);
     }
     return readier;
   }

@@ -11,16 +11,20 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.TrueCharts;
 import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.PlacementSettings.Patience;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -58,6 +62,7 @@ final class PolicyChecks {
         anything("short-of-nodes", SHORT, 2),
         prompt(),
         repairs(),
+        repairsPastStuckOnes(),
         SplitterCheck.check());
   }
 
@@ -112,6 +117,31 @@ final class PolicyChecks {
         .reaches("a node is gone", view -> view.crashes() == 1)
         .reachesMark("repair begun")
         .search(Search.deep(STORM.crashes(1), 40, 500));
+  }
+
+  /**
+   * The repairs of shards 0 and 1 never end. They are as many as the planner runs at once, and as
+   * many as may arrive at node 0, which is the only spare.
+   */
+  private static Check repairsPastStuckOnes() {
+    List<Integer> directory = List.of(0, 1, 2);
+    Sites sites = Sites.of(4, directory, Collections.nCopies(3, List.of(3, 1, 2)));
+    var patience = new Patience(2, 3, Optional.empty());
+    return Check.named("placement.repairs.past-stuck-ones")
+        .of(sites.withModels(patience, 0, directory, Set.of(0, 1)))
+        .within(Placements.anyOperator(List.of(0), List.of(), 0))
+        .faults(Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(3))
+        .patience(3_000)
+        .finishes(
+            "a shard with a quorum is repaired, however many others have none",
+            view -> view.crashes() == 0 || hasLeft(3, 2, view))
+        .reaches("it is repaired", view -> view.crashes() == 1 && hasLeft(3, 2, view))
+        .search(Search.deep(STORM.crashes(1), 40, 300));
+  }
+
+  private static boolean hasLeft(int node, int shard, View view) {
+    Chart chart = view.only(TrueCharts.class).latest();
+    return chart.group(shard).filter(group -> !group.hosts().contains(node)).isPresent();
   }
 
   private static List<Integer> founders(Sites sites) {

@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -142,6 +143,15 @@ public record Sites(Chart founding, int replicas, int spares) {
 
   /** The same with nothing hidden, where only these nodes ever lead the directory. */
   Piece withModels(PlacementSettings.Patience patience, int splits, List<Integer> directory) {
+    return withModels(patience, splits, directory, Set.of());
+  }
+
+  /** The same where some shards never have a quorum. */
+  Piece withModels(
+      PlacementSettings.Patience patience,
+      int splits,
+      List<Integer> directory,
+      Set<Integer> unavailable) {
     Piece all =
         placement(patience)
             .and(Tables.model(Group.nameOf(Group.DIRECTORY), directory, Contents.EMPTY))
@@ -149,6 +159,10 @@ public record Sites(Chart founding, int replicas, int spares) {
     int founders = founding.shards().size();
     ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));
     for (Group shard : founding.shards()) {
+      if (unavailable.contains(shard.id())) {
+        all = all.and(UnavailableShard.on(nodes(), shard.id()));
+        continue;
+      }
       List<ShardMap.Owner> children =
           IntStream.rangeClosed(1, splits)
               .mapToObj(n -> new ShardMap.Owner(shard.id() + n * founders, nodes(), 0))

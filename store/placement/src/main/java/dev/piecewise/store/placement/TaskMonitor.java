@@ -1,0 +1,73 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.shard.Resharding;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Tells the tasks that are making progress from those whose shard has no quorum. Only the first
+ * kind counts towards the limits on concurrent tasks. A stalled task copies nothing, and it cannot
+ * be dropped, since the shard may have begun it. If it counted, a few would block all other
+ * repairs.
+ */
+final class TaskMonitor {
+  private final Register register;
+  private final Roll roll;
+  private final int patienceTicks;
+
+  /** By a task's epoch, the ticks since its shard last had a leader. Absent for none. */
+  private final TreeMap<Long, Integer> silence = new TreeMap<>();
+
+  TaskMonitor(Register register, Roll roll, PlacementSettings.Patience patience) {
+    this.register = register;
+    this.roll = roll;
+    patienceTicks = patience.down();
+  }
+
+  /** The groups of the draft that have a task which is not stalled. */
+  List<Group> active() {
+    return tasks().stream().filter(task -> silenceOf(task) <= patienceTicks).toList();
+  }
+
+  /** Probes the shard of each task that has lasted a whole tick. Only a leader answers. */
+  void tick(Context context) {
+    List<Group> tasks = tasks();
+    silence.keySet().retainAll(tasks.stream().map(Group::epoch).toList());
+    for (Group task : tasks) {
+      Group shard = shardOf(task);
+      // An answer from a child that is being founded would mean that its founding is over.
+      if (silence.containsKey(task.epoch()) && shard.share().isPresent()) {
+        var probe = new Resharding.Weigh(context.self(Resharding.DIRECTOR));
+        shard.hosts().forEach(node -> context.send(Resharding.at(node, shard.id()), probe));
+      }
+      silence.put(task.epoch(), Math.min(silenceOf(task), patienceTicks) + 1);
+    }
+  }
+
+  /** A leader whose followers' disks hang still answers, so their nodes must seem well too. */
+  void hear(Resharding.Weight answer) {
+    for (Group task : tasks()) {
+      Group shard = shardOf(task);
+      if (shard.id() == answer.shard() && roll.mayAgree(shard.members())) {
+        silence.replace(task.epoch(), 0);
+      }
+    }
+  }
+
+  private List<Group> tasks() {
+    return register.draft().groups().stream().filter(group -> group.task().isPresent()).toList();
+  }
+
+  /** The group that has to do a task's work. */
+  private Group shardOf(Group task) {
+    return task.task().orElseThrow() instanceof Group.Receiving split
+        ? register.draft().group(split.parent()).orElseThrow()
+        : task;
+  }
+
+  private int silenceOf(Group task) {
+    return silence.getOrDefault(task.epoch(), 0);
+  }
+}
