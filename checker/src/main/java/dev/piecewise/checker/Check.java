@@ -9,10 +9,13 @@ import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.machine.Context;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -46,6 +49,7 @@ public final class Check implements Cloneable {
   private List<Condition> constraints = List.of();
   private List<Condition> damageGuards = List.of();
   private List<Long> clockReadings = List.of(0L);
+  private Map<Integer, List<Long>> clockReadingsByNode = Map.of();
   private OptionalInt patience = OptionalInt.empty();
   private List<Condition> readiness = List.of();
   private boolean lengthy;
@@ -145,10 +149,21 @@ public final class Check implements Cloneable {
 
   /** What {@link Context#clockMillis} may return, in any order. */
   public Check clockReadings(long... millis) {
+    return change(check -> check.clockReadings = readings(millis));
+  }
+
+  /** What one node's clock may return instead, so that it alone can be wrong. */
+  public Check clockReadingsOn(int node, long... millis) {
+    var byNode = new TreeMap<>(clockReadingsByNode);
+    byNode.put(node, readings(millis));
+    return change(check -> check.clockReadingsByNode = Collections.unmodifiableMap(byNode));
+  }
+
+  private static List<Long> readings(long... millis) {
     if (millis.length == 0) {
       throw new IllegalArgumentException("a clock needs at least one reading");
     }
-    return change(check -> check.clockReadings = Arrays.stream(millis).boxed().toList());
+    return Arrays.stream(millis).boxed().toList();
   }
 
   /** Runs only when it is asked for by name: it is long, or fails on purpose. */
@@ -180,6 +195,7 @@ public final class Check implements Cloneable {
     Check other = named(otherName).of(piece).faults(faults);
     other.environment = neighbours.orElse(null);
     other.clockReadings = clockReadings;
+    other.clockReadingsByNode = clockReadingsByNode;
     return other;
   }
 
@@ -283,6 +299,11 @@ public final class Check implements Cloneable {
     return clockReadings;
   }
 
+  /** The nodes whose clocks have readings of their own. */
+  public Map<Integer, List<Long>> clockReadingsByNode() {
+    return clockReadingsByNode;
+  }
+
   public boolean isLengthy() {
     return lengthy;
   }
@@ -303,6 +324,8 @@ public final class Check implements Cloneable {
     if (clockReadings.size() > 1) {
       text.add("clocks read " + clockReadings);
     }
+    clockReadingsByNode.forEach(
+        (node, readings) -> text.add("the clock of node " + node + " reads " + readings));
     return text.toString();
   }
 

@@ -34,6 +34,7 @@ final class Subject {
     refuse(check.environment().isPresent(), "within");
     refuse(!check.finishes().isEmpty(), "finishes");
     refuse(check.clockReadings().size() > 1, "clockReadings");
+    refuse(!check.clockReadingsByNode().isEmpty(), "clockReadingsOn");
     refuse(check.search() instanceof Search.Staged, "a staged search");
     refuse(check.faults().network() == Faults.Network.STICKY, "a sticky network");
     refuse(!Set.of(Crash.INTACT_DISK).containsAll(check.faults().crashes()), "damaged disks");

@@ -36,7 +36,8 @@ final class Agreement {
               || (nodesOf(check)
                       .allMatch(
                           node -> check.faults().mayCrash(node) == first.faults().mayCrash(node))
-                  && check.clockReadings().equals(first.clockReadings()));
+                  && check.clockReadings().equals(first.clockReadings())
+                  && check.clockReadingsByNode().equals(first.clockReadingsByNode()));
       if (!sameKinds || !sameNodes) {
         throw refusal(
             plan,

@@ -279,7 +279,8 @@ public final class Activation implements ModelContext, Disk, Handler {
 
   @Override
   public long clockMillis() {
-    return choose(wiring.check.clockReadings());
+    return choose(
+        wiring.check.clockReadingsByNode().getOrDefault(self.node(), wiring.check.clockReadings()));
   }
 
   @Override

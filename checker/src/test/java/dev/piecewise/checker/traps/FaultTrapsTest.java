@@ -224,6 +224,8 @@ class FaultTrapsTest extends Trap {
     Check check = check(real("a", A.at(0), Map.of(START, reads)));
 
     assertBreaks(check.clockReadings(0, 5), ASSERTION);
+    assertBreaks(check.clockReadingsOn(0, 0, 5), ASSERTION);
+    assertHolds(check.clockReadingsOn(1, 0, 5));
     assertHolds(check);
   }
 }
