@@ -15,7 +15,8 @@ import java.util.Optional;
 /**
  * A transaction with an id. Every attempt claims the id, so at most one commits. A decline is
  * answered only after a second attempt has put it on record: until then, a copy of the request
- * elsewhere may still commit.
+ * elsewhere may still commit. For the same reason {@code Expired} is only ever the word of the id's
+ * shard. The coordinator's own clock decides no more than when to ask for it.
  */
 final class Once implements Errand {
   private final RunOnce transaction;
@@ -23,8 +24,13 @@ final class Once implements Errand {
   /** What the next claim would put on record. */
   private Outcome proposed;
 
-  /** Whether the last question only looked the id up, because the deadline had passed. */
+  /** Whether the last question asked for the deadline to expire. */
   private boolean late;
+
+  /**
+   * Whether the id's shard has kept the deadline open, so that this clock is not to be believed.
+   */
+  private boolean overruled;
 
   /**
    * Whether to look the id up before claiming it. That waits for a twin while holding nothing, and
@@ -43,9 +49,13 @@ final class Once implements Errand {
   public Question ask(Context context) {
     var claim = new Claim(transaction.id(), proposed);
     late =
-        transaction.untilMillis() != RunOnce.NO_DEADLINE
+        !overruled
+            && transaction.untilMillis() != RunOnce.NO_DEADLINE
             && context.clockMillis() > transaction.untilMillis();
-    if (late || wary) {
+    if (late) {
+      return new Question.Expire(claim);
+    }
+    if (wary) {
       return new Question.LookUp(claim);
     }
     boolean declining = proposed.declinedAt() != Outcome.COMMITTED;
@@ -64,11 +74,12 @@ final class Once implements Errand {
 
   @Override
   public Optional<Answer> learn(Shard.Reply reply) {
-    boolean lookedFirst = wary && !late;
+    boolean lookedFirst = wary || late;
     wary = false;
+    overruled |= late;
     return switch (((Shard.Voted) reply).vote()) {
       case Vote.Yes _ when lookedFirst -> Optional.empty();
-      case Vote.Yes _ -> Optional.of(late ? new Answer.Expired() : answer(proposed));
+      case Vote.Yes _ -> Optional.of(answer(proposed));
       case Vote.Declined declined -> {
         proposed = new Outcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
         yield Optional.empty();

@@ -13,6 +13,9 @@ sealed interface Question {
   /** What the vote on a claim would be. */
   record LookUp(Claim claim) implements Question {}
 
+  /** The same, after the claim's deadline has expired if the id's shard agrees that it is past. */
+  record Expire(Claim claim) implements Question {}
+
   record Page(long cursor, int limit) implements Question {}
 
   /** How many keys the owner of this slot has. */

@@ -30,6 +30,10 @@ interface Round {
       }
       case Question.LookUp(Part.Claim claim) ->
           read(attempt, new Part(Optional.of(claim), List.of()), self);
+      case Question.Expire(Part.Claim claim) -> {
+        var lookup = new Shard.Read(attempt, new Part(Optional.of(claim), List.of()), self);
+        yield new Query(attempt, lookup.part().slot(), new Shard.Expire(lookup));
+      }
       case Question.Page(long cursor, int limit) ->
           new Query(attempt, Cursors.slotOf(cursor), new Shard.Scan(attempt, cursor, limit, self));
       case Question.Count(int slot) ->
@@ -39,6 +43,15 @@ interface Round {
 
   private static Round read(Attempt attempt, Part part, Ref<Shard.Reply> self) {
     return new Query(attempt, part.slot(), new Shard.Read(attempt, part, self));
+  }
+
+  /**
+   * Learns the shard's seal at no risk, by withdrawing an attempt that was never sent. A write
+   * under a stamp that is forgotten would end in doubt, since it looks like a late copy of an old
+   * one.
+   */
+  static Round stampCheck(Attempt attempt, int slot, Ref<Shard.Reply> self) {
+    return new Query(attempt, slot, new Shard.Withdraw(attempt, slot, self));
   }
 
   Attempt attempt();
@@ -51,6 +64,10 @@ interface Round {
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();
 
+  default boolean isStampCheck() {
+    return false;
+  }
+
   /** The weight of the results that it keeps until it has them all. */
   default long resultBytes() {
     return 0;
@@ -59,7 +76,7 @@ interface Round {
   /** From now on, asks the shards that have not voted to refuse. */
   void withdraw(Context context);
 
-  /** A request to one shard that changes and holds nothing. */
+  /** A request to one shard that changes no key or id, and holds nothing. */
   record Query(Attempt attempt, int slot, Shard.Request request) implements Round {
     @Override
     public List<Call> unanswered() {
@@ -74,6 +91,11 @@ interface Round {
     @Override
     public boolean mayWrite() {
       return false;
+    }
+
+    @Override
+    public boolean isStampCheck() {
+      return request instanceof Shard.Withdraw;
     }
 
     @Override

@@ -18,16 +18,19 @@ import java.util.List;
  */
 final class Aging {
   private final Desk desk;
+  private final ClockQuorum clocks;
   private final Settings.Retention retention;
   private final int pageRows;
 
   /** Where the sweep goes on, or null between sweeps. */
   private Bytes sweepFrom;
 
+  private boolean sweepDue;
   private boolean timerSet;
 
-  Aging(Desk desk, Settings.Retention retention, int pageRows) {
+  Aging(Desk desk, ClockQuorum clocks, Settings.Retention retention, int pageRows) {
     this.desk = desk;
+    this.clocks = clocks;
     this.retention = retention;
     this.pageRows = pageRows;
   }
@@ -43,6 +46,16 @@ final class Aging {
     desk.keyspace.growOlder();
     timerSet = false;
     if (sweepFrom == null && desk.keyspace.judge().mayForget(0)) {
+      sweepDue = true;
+      clocks.poll(context);
+      sweepIfDue(context);
+    }
+  }
+
+  /** A sweep begins once most clocks are known. If their answers are lost, the next one does. */
+  void sweepIfDue(Context context) {
+    if (sweepDue && clocks.hasMajority()) {
+      sweepDue = false;
       sweepFrom = RowKeys.EXPIRING_FROM;
       askForPage(context);
     }
@@ -89,15 +102,19 @@ final class Aging {
   }
 
   /**
-   * Forgetting an id expires every deadline up to its own. The clock guards against one that lies
-   * ahead, which a coordinator with a wrong clock may have let in.
+   * Forgetting an id expires every deadline up to its own. A node with a wrong clock may have let
+   * in one that lies far ahead, so the id is kept until most clocks have passed it.
    */
   private void expireId(Bytes row, Stored.Recorded id, Context context) {
     long until = id.outcome().untilMillis();
-    if (desk.keyspace.judge().mayForget(id.generation())
-        && (until == Outcome.NO_DEADLINE || until < context.clockMillis())) {
+    if (!desk.keyspace.judge().mayForget(id.generation())) {
+      return;
+    }
+    if (until == Outcome.NO_DEADLINE || clocks.hasPassed(until)) {
       context.mark("forgot an id");
       desk.keyspace.forgetId(row, id.outcome());
+    } else {
+      context.mark("kept an id until its deadline");
     }
   }
 

@@ -76,7 +76,12 @@ final class Keyspace {
 
   void forgetId(Bytes row, Outcome outcome) {
     workspace.delete(row);
-    change(judge.forgetting(outcome));
+    expire(outcome.untilMillis());
+  }
+
+  /** Refuses every new id with a deadline up to this one, for good. */
+  void expire(long untilMillis) {
+    change(judge.expiring(untilMillis));
   }
 
   private void write(Bytes key, Cell cell) {

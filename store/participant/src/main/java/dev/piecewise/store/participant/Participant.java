@@ -32,7 +32,13 @@ import java.util.TreeMap;
 public final class Participant implements Machine<Object> {
   /** What a participant serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Shard.REPLICA, Fellow.SHARD, Resharding.SHARD, Handover.PEER, Table.CLIENT);
+      List.of(
+          Shard.REPLICA,
+          Fellow.SHARD,
+          Resharding.SHARD,
+          Handover.PEER,
+          ClockPoll.REPLICA,
+          Table.CLIENT);
 
   /** The types that a participant puts in its table. */
   public static final List<Class<?>> STORED = List.of(Stored.class);
@@ -112,6 +118,10 @@ public final class Participant implements Machine<Object> {
   public void receive(Object message, Context context) {
     if (message instanceof Table.Reply reply) {
       hearTable(reply, context);
+      return;
+    }
+    if (message instanceof ClockPoll.Request(var asker)) {
+      context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis()));
       return;
     }
     if (learnsFrom(message)) {
@@ -199,6 +209,7 @@ public final class Participant implements Machine<Object> {
       case Fellow.Message fromFellow -> reign.take(fromFellow, context);
       case Resharding.Order order -> reign.take(order, context);
       case Handover.Message fromKin -> reign.take(fromKin, context);
+      case ClockPoll.Reading reading -> reign.take(reading, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }
   }
@@ -244,6 +255,7 @@ public final class Participant implements Machine<Object> {
           case Shard.Prepare prepare -> prepare.client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
+          case Shard.Expire expire -> expire.lookup().client();
           case Shard.Scan scan -> scan.client();
           case Shard.Count count -> count.client();
           case Shard.Probe probe -> probe.client();

@@ -27,6 +27,7 @@ final class Reign {
   private final Splitting splitting;
   private final Inheriting inheriting;
   private final Moving moving;
+  private final ClockQuorum clocks;
   private final Frontier frontier = new Frontier();
   private final Duration patrolPeriod;
 
@@ -48,7 +49,8 @@ final class Reign {
     splitting = new Splitting(desk, voting, decisions, settings.copying());
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
-    aging = settings.retention().map(it -> new Aging(desk, it, pageRows));
+    clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
+    aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
     patrolPeriod = settings.patience().patrol();
   }
 
@@ -87,6 +89,14 @@ final class Reign {
     switch (request) {
       case Shard.Prepare prepare -> admit(Ticket.of(prepare), context);
       case Shard.Read read -> admit(Ticket.of(read), context);
+      case Shard.Expire expire -> {
+        if (desk.keyspace.judge().hasExpired(expire.untilMillis())) {
+          admit(Ticket.of(expire.lookup()), context);
+        } else {
+          clocks.await(expire, context);
+          expireDeadlines(context);
+        }
+      }
       case Shard.Decide decide -> {
         voting.abandon(decide.attempt());
         decisions.decide(decide.attempt(), decide.commit(), context);
@@ -150,6 +160,13 @@ final class Reign {
     moveOn(context);
   }
 
+  void take(ClockPoll.Reading reading, Context context) {
+    clocks.heard(reading);
+    aging.ifPresent(it -> it.sweepIfDue(context));
+    expireDeadlines(context);
+    moveOn(context);
+  }
+
   void membersChanged(List<Integer> members, Context context) {
     moving.changed(members, context);
   }
@@ -210,6 +227,20 @@ final class Reign {
       desk.admission.begin(ticket);
       voting.expect(ticket);
       start(ticket, context);
+    }
+  }
+
+  /** The lookup waits for any attempt that holds the id, and its answer for the raised bound. */
+  private void expireDeadlines(Context context) {
+    for (Shard.Expire expire : clocks.takeDecided()) {
+      if (clocks.hasPassed(expire.untilMillis())) {
+        context.mark("expired a deadline");
+        desk.keyspace.expire(expire.untilMillis());
+        desk.outbox.keepReadsBehind();
+      } else {
+        context.mark("kept a deadline open");
+      }
+      admit(Ticket.of(expire.lookup()), context);
     }
   }
 

@@ -102,6 +102,10 @@ final class Simulation {
       remoteMessages += local ? 0 : 1;
       if (to.node() < FIRST_FOLLOWER) {
         after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
+      } else if (message instanceof ClockPoll.Request(var leader)) {
+        // Followers are not simulated, and this is all that a leader asks of their participants.
+        var reading = new ClockPoll.Reading(to.node(), clockMillis());
+        after(pace.link(random) + pace.link(random), () -> send(leader, reading));
       }
     }
 

@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.checks.Participants;
@@ -58,6 +59,7 @@ final class Bystanders {
             Fellow.SHARD,
             Resharding.SHARD,
             Handover.PEER,
+            ClockPoll.REPLICA,
             Table.CLIENT);
   }
 }

@@ -20,6 +20,7 @@ import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.coordinator.checks.HonestDecisions;
+import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.participant.checks.Books;
@@ -101,6 +102,7 @@ enum Cluster {
             Fellow.SHARD,
             Resharding.SHARD,
             Handover.PEER,
+            ClockPoll.REPLICA,
             Store.MAP_READER);
   }
 

@@ -22,7 +22,9 @@ import java.util.function.Function;
  * in their high bits, so a key whose past is forgotten never repeats one, and a watch is touched
  * needlessly only if its key is absent and the watch is older than all that is kept.
  *
- * @param expiredBelowMillis above the deadline of every outcome that has been forgotten
+ * @param expiredBelowMillis claims with an earlier deadline are refused. It only rises, and is
+ *     above the deadline of every outcome that has been forgotten and every claim that has been
+ *     refused
  */
 public record Judge(long generation, int generationsKept, long expiredBelowMillis) {
   /** The most that one part may write. Appends can make that far larger than the request. */
@@ -47,7 +49,7 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
       if (known.isPresent()) {
         return new Vote.Known(known.get());
       }
-      if (claim.outcome().untilMillis() < expiredBelowMillis) {
+      if (hasExpired(claim.outcome().untilMillis())) {
         return new Vote.Expired();
       }
     }
@@ -108,11 +110,15 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
     return new Judge(generation + 1, generationsKept, expiredBelowMillis);
   }
 
-  public Judge forgetting(Outcome outcome) {
-    long until = outcome.untilMillis();
-    return until == Outcome.NO_DEADLINE || until < expiredBelowMillis
+  public boolean hasExpired(long untilMillis) {
+    return untilMillis < expiredBelowMillis;
+  }
+
+  /** The same judge once every deadline up to this one has expired. */
+  public Judge expiring(long untilMillis) {
+    return untilMillis == Outcome.NO_DEADLINE || hasExpired(untilMillis)
         ? this
-        : new Judge(generation, generationsKept, until + 1);
+        : new Judge(generation, generationsKept, untilMillis + 1);
   }
 
   private Cell renewed(Cell cell) {

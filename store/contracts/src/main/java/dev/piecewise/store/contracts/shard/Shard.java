@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.shard;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -62,6 +63,21 @@ public final class Shard {
    * claim it looks up an id.
    */
   public record Read(Attempt attempt, Part part, Ref<Reply> client) implements Request {}
+
+  /**
+   * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the
+   * shard agrees, it first makes every deadline up to that one expire, for good. So the answer is
+   * {@link Vote.Known}, {@link Vote.Expired}, or a yes if the deadline is still open.
+   */
+  public record Expire(Read lookup) implements Request {
+    public Expire {
+      Require.that(lookup.part().claim().isPresent(), "only a claim has a deadline");
+    }
+
+    public long untilMillis() {
+      return lookup.part().claim().orElseThrow().outcome().untilMillis();
+    }
+  }
 
   /**
    * Asks for about {@code limit} keys in the order of their {@link Cursors cursors}; answered by

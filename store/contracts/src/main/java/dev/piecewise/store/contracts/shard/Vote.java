@@ -48,7 +48,10 @@ public sealed interface Vote {
   /** The id has this outcome already. */
   record Known(Outcome outcome) implements No {}
 
-  /** The id has no outcome on record, but its deadline is so old that one may be forgotten. */
+  /**
+   * The id has no outcome on record, and its deadline has expired: no claim with that deadline gets
+   * a yes from now on, whoever comes to own the slot. An outcome may have been forgotten.
+   */
   record Expired() implements No {}
 
   /** Says nothing about the data. */

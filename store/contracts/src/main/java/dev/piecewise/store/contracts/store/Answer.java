@@ -25,7 +25,10 @@ public sealed interface Answer {
   /** The id belongs to a different transaction. Nothing was written. */
   record IdReused() implements Answer {}
 
-  /** The deadline has passed and no outcome is on record. This request wrote nothing. */
+  /**
+   * The deadline has passed and no outcome is on record. No request with this id and deadline takes
+   * effect from now on.
+   */
   record Expired() implements Answer {}
 
   /** Nothing is on record for the id. */

@@ -47,6 +47,12 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.resend")
             .reachesMark(COMMITTED, DECLINED)
             .search(Search.exhaustive(TIGHT)),
+        Scene.small(Workload.lateResend())
+            .resolving(0)
+            .refinement("refines.late-resend")
+            .clockReadings(Workload.DEADLINE_MILLIS, Workload.DEADLINE_MILLIS + 1)
+            .reachesMark(COMMITTED, "answered Expired")
+            .search(Search.exhaustive(TIGHT)),
         Scene.small(Workload.oneTransfer())
             .resolving(2)
             .safety("safety.timeout")

@@ -57,6 +57,12 @@ record Workload(
     return new Workload(1, false, List.of(List.of(resent), List.of(resent, run(new Op.Add(A, 1)))));
   }
 
+  /** One id with a deadline through two coordinators, either of which may think it late. */
+  static Workload lateResend() {
+    Command resent = once("{b}1", DEADLINE_MILLIS, new Op.Add(A, 1));
+    return new Workload(1, false, List.of(List.of(resent), List.of(resent)));
+  }
+
   /** The audit shows what became of the transfer, whatever its client was told. */
   static Workload auditedTransfer() {
     return new Workload(1, true, List.of(List.of(pay(B, A, 1), AUDIT)));

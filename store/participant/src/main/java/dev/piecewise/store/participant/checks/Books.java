@@ -121,6 +121,12 @@ public final class Books {
     return true;
   }
 
+  /** Whether every shard still accepts a new id with the workloads' deadline. */
+  static boolean deadlineIsOpen(View view) {
+    return rows(view, Stored.Generation.class)
+        .allMatch(it -> it.expiredBelowMillis() <= Workloads.DEADLINE_MILLIS);
+  }
+
   private static long generationOf(Contents contents) {
     return only(Stored.Generation.class, contents.rows().stream().map(Disk.Row::value))
         .mapToLong(Stored.Generation::number)

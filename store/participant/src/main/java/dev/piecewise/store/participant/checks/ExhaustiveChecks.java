@@ -30,6 +30,7 @@ final class ExhaustiveChecks {
         largeReplaced(),
         aging("late-retry", Workloads.LATE_RETRY).reachesMark("forgot an id"),
         aging("long-watch", Workloads.LONG_WATCH).reachesMark("forgot a deleted key"),
+        expiry(),
         abandonedAttempt());
   }
 
@@ -96,6 +97,15 @@ final class ExhaustiveChecks {
         .refinement("participant.refines-shard." + name, errands, ONCE)
         .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
         .search(Search.exhaustive(CALM.timers(timers).inFlight(2).queued(3)));
+  }
+
+  /** The leader may be deposed, or crash, between raising the bound and committing it. */
+  private static Check expiry() {
+    return Cluster.of(PLAIN, 2)
+        .refinement("participant.refines-shard.expiry", Workloads.EXPIRING, ONCE)
+        .clockReadings(Workloads.DEADLINE_MILLIS + 1)
+        .reachesMark("expired a deadline")
+        .search(Search.exhaustive(CALM.mishaps(1).crashes(1).inFlight(2).queued(2)));
   }
 
   private static Check abandonedAttempt() {

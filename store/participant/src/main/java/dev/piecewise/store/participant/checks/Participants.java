@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Settings;
@@ -94,6 +95,7 @@ public final class Participants {
                 Fellow.SHARD,
                 Resharding.SHARD,
                 Handover.PEER,
+                ClockPoll.REPLICA,
                 Table.CLIENT);
     for (int node : shard.nodes()) {
       piece = piece.start(Shard.at(node, shard.shard()));
@@ -111,7 +113,7 @@ public final class Participants {
     for (ShardMap.Owner child : recipe.descendants()) {
       lineage = lineage.and(onTable(map, child, settings, Contents.EMPTY));
     }
-    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER);
+    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER, ClockPoll.REPLICA);
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */

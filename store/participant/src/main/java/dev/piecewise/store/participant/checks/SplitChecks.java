@@ -50,6 +50,7 @@ final class SplitChecks {
         bank(),
         longLived(),
         generations(),
+        expiry(),
         largeValues(),
         calledOff(),
         busy(),
@@ -139,6 +140,16 @@ final class SplitChecks {
         .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
         .reachesMark("finished a split", "forgot an id", "forgot a deleted key")
         .search(Search.deep(STORMY, 500, 800));
+  }
+
+  /** A deadline that has expired stays so in the child, which takes the id's slot. */
+  private static Check expiry() {
+    return Cluster.of(PLAIN, 2, 1)
+        .splitting(ORDERS_ONCE, 1, Workloads.SECOND_CUT)
+        .refinementBesideReal("participant.split.expiry", Workloads.EXPIRING_WHILE_HELD, ERRATIC)
+        .clockReadings(Workloads.DEADLINE_MILLIS + 1)
+        .reachesMark("finished a split", "expired a deadline")
+        .search(Search.deep(CALM.timers(2).mishaps(1), 300, 200));
   }
 
   /** A version shows its generation, which has to go with the slots. */

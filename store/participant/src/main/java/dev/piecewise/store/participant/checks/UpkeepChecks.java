@@ -25,7 +25,7 @@ final class UpkeepChecks {
   private UpkeepChecks() {}
 
   static List<Check> all() {
-    return List.of(frugal(), orders(), forgetful(), escrow());
+    return List.of(frugal(), orders(), forgetful(), oneFastClock(), escrow());
   }
 
   private static Check frugal() {
@@ -63,7 +63,19 @@ final class UpkeepChecks {
             "ids and deleted keys are forgotten, and the leaders come to rest",
             view -> isDone(view) && Books.everyIdAndDeletionIsForgotten(view))
         .reachesMark("forgot an id", "forgot a deleted key")
-        .search(Search.deep(STORMY, 100, 200));
+        .search(Search.deep(STORMY, 100, 400));
+  }
+
+  /** The clock of the first replica, which may lead, is past the deadline. No other is. */
+  private static Check oneFastClock() {
+    return Cluster.of(PLAIN, 3)
+        .agingUpTo(Integer.MAX_VALUE)
+        .allReal("participant.safety.one-fast-clock", Workloads.EXPIRING, THOROUGH)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1)
+        .clockReadingsOn(0, Workloads.DEADLINE_MILLIS + 1)
+        .invariant("one clock cannot make a deadline expire", Books::deadlineIsOpen)
+        .reachesMark("kept a deadline open", "kept an id until its deadline")
+        .search(Search.deep(STORMY, 300, 200));
   }
 
   private static Check escrow() {

@@ -132,6 +132,19 @@ final class Workloads {
   static final List<Errand> LATE_RETRY =
       List.of(transact(0, 0, claiming(Outcome.COMMITTED)), transact(1, 0, claiming(1)));
 
+  /** One shard: a claim races a resend that is thought to be late. */
+  static final List<Errand> EXPIRING =
+      List.of(
+          transact(0, 0, claiming(Outcome.COMMITTED)),
+          new Errand.Expire(claiming(Outcome.COMMITTED)));
+
+  /** Two shards: the same with a claim that holds its id until it is decided, and a later one. */
+  static final List<Errand> EXPIRING_WHILE_HELD =
+      List.of(
+          transact(0, 0, claiming(Outcome.COMMITTED), Part.of(new Op.Add(THERE, 1))),
+          new Errand.Expire(claiming(Outcome.COMMITTED)),
+          transact(1, 0, claiming(1)));
+
   /** One shard: a key that was watched while absent comes and goes. */
   static final List<Errand> LONG_WATCH =
       List.of(

@@ -80,6 +80,13 @@ final class ShardGuide implements Guide<ShardModel> {
     log.notice(entry);
     if (entry.message() instanceof Committed(int shard, List<Disk.Change> changes)) {
       changes.forEach(change -> logged(shard, change, lineage));
+      // A batch shows only its last bound, and votes in it may have been cast under an earlier one.
+      for (Disk.Change change : changes) {
+        if (change instanceof Disk.Put(_, Stored.Generation(_, long expiredBelow))
+            && expiredBelow > Long.MIN_VALUE) {
+          expire(shard, expiredBelow - 1, lineage);
+        }
+      }
       for (Disk.Change change : changes) {
         if (change instanceof Disk.Put(_, Stored.Deed deed) && !deed.gifts().isEmpty()) {
           lineage.tryTo(Move.of("hand over in split " + deed.gifts().getLast().epoch(), shard));
@@ -120,9 +127,23 @@ final class ShardGuide implements Guide<ShardModel> {
           // An id's deletion does not show in a batch that writes the id again.
           prepare.part().claim().ifPresent(claim -> forget(shard, claim.id(), lineage));
         }
+        if (vote instanceof Vote.Expired) {
+          prepare
+              .part()
+              .claim()
+              .ifPresent(it -> expire(shard, it.outcome().untilMillis(), lineage));
+        }
         cast(part, lineage);
       }
     }
+  }
+
+  private static void expire(int shard, long untilMillis, Steering<ShardModel> lineage) {
+    lineage
+        .model()
+        .deadlineCovering(shard, untilMillis)
+        .ifPresent(
+            it -> lineage.take(Move.of("expire deadline " + it + " on shard " + shard, shard)));
   }
 
   private static void forget(int shard, Bytes id, Steering<ShardModel> lineage) {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Something that {@link AnyCoordinator} may ask of the shards. */
 public sealed interface Errand
-    permits Errand.Transact, Errand.Read, Errand.Scan, Errand.Count, Repertoire {
+    permits Errand.Transact, Errand.Read, Errand.Expire, Errand.Scan, Errand.Count, Repertoire {
   /** One request, and a slot of the shard that it is for. */
   record Routed(int slot, Shard.Request request) {}
 
@@ -37,6 +37,14 @@ public sealed interface Errand
     @Override
     public List<Routed> requests(Attempt attempt, Ref<Shard.Reply> client) {
       return List.of(new Routed(part.slot(), new Shard.Read(attempt, part, client)));
+    }
+  }
+
+  record Expire(Part claim) implements Errand {
+    @Override
+    public List<Routed> requests(Attempt attempt, Ref<Shard.Reply> client) {
+      var expire = new Shard.Expire(new Shard.Read(attempt, claim, client));
+      return List.of(new Routed(claim.slot(), expire));
     }
   }
 

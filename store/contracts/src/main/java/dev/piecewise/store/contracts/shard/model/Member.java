@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -27,6 +29,9 @@ final class Member {
 
   /** Null while it owns nothing. A child starts with its parent's, and then ages by itself. */
   Judge judge;
+
+  /** The deadlines that it has been asked to expire. */
+  final SortedSet<Long> deadlines = new TreeSet<>();
 
   private final SortedMap<Long, Asked> moves = new TreeMap<>();
   private final NavigableMap<Long, Asked> splits = new TreeMap<>();

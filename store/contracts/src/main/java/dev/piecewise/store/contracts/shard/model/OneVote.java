@@ -26,6 +26,7 @@ public final class OneVote implements Monitor {
   public void observe(Event event) {
     switch (event) {
       case Event.Delivered(var _, Shard.Read read) -> reads.add(read.attempt());
+      case Event.Delivered(var _, Shard.Expire(var lookup)) -> reads.add(lookup.attempt());
       case Event.Sent(var _, Shard.Voted(var attempt, int slot, var vote), var _)
           when !reads.contains(attempt) -> {
         said(stances, new PartName(attempt, slot), Stance.of(vote));

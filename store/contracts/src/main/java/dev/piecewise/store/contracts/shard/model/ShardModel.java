@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -125,6 +126,14 @@ public final class ShardModel implements SharedModel<Object> {
     return lineage.owner(shard).filter(it -> it.judge.generation() < generation).isPresent();
   }
 
+  /** If a deadline is open, the earliest that the shard was asked to expire and that covers it. */
+  public Optional<Long> deadlineCovering(int shard, long untilMillis) {
+    return lineage
+        .owner(shard)
+        .filter(member -> !member.judge.hasExpired(untilMillis))
+        .flatMap(member -> openDeadlines(member, untilMillis).stream().findFirst());
+  }
+
   public int shard() {
     return lineage.founder();
   }
@@ -189,6 +198,10 @@ public final class ShardModel implements SharedModel<Object> {
       case Shard.Read read -> {
         queries.add(read, serves(member, read.part().slots(), read.client()));
         queries.lookFor(read.attempt(), this::certainVote);
+      }
+      case Shard.Expire expire -> {
+        member.deadlines.add(expire.untilMillis());
+        take(expire.lookup(), member, node);
       }
       case Shard.Scan scan ->
           survey(member, scan.attempt(), scan, Cursors.slotOf(scan.cursor()), scan.client());
@@ -262,6 +275,10 @@ public final class ShardModel implements SharedModel<Object> {
       if (member.judge != null && member.judge.generation() < lastGeneration) {
         actions.mishap("age shard " + member.shard, _ -> age(member));
       }
+      for (long until : openDeadlines(member, Long.MIN_VALUE)) {
+        actions.may(
+            "expire deadline " + until + " on shard " + member.shard, _ -> expire(member, until));
+      }
     }
     for (Bytes id : actions.among(Bytes.class, contents.ids.keys())) {
       Contents.Dated dated = contents.ids.get(id);
@@ -271,7 +288,7 @@ public final class ShardModel implements SharedModel<Object> {
             "forget id " + id,
             _ -> {
               contents.ids.remove(id);
-              change(owner, owner.judge.forgetting(dated.outcome()), it -> it.claim().isPresent());
+              expire(owner, dated.outcome().untilMillis());
             });
       }
     }
@@ -343,6 +360,18 @@ public final class ShardModel implements SharedModel<Object> {
           }
         });
     change(member, member.judge.older(), _ -> true);
+  }
+
+  /** The model reads no clock, so it may agree with any coordinator that a deadline has passed. */
+  private static SortedSet<Long> openDeadlines(Member member, long fromMillis) {
+    return member.judge == null
+        ? Collections.emptySortedSet()
+        : member.deadlines.tailSet(Math.max(fromMillis, member.judge.expiredBelowMillis()));
+  }
+
+  private void expire(Member member, long untilMillis) {
+    change(member, member.judge.expiring(untilMillis), it -> it.claim().isPresent());
+    member.deadlines.headSet(member.judge.expiredBelowMillis()).clear();
   }
 
   private void disclose(PartName name) {

@@ -21,6 +21,9 @@ public final class SerialStore {
   /** Deadlines up to this one have passed for good, since an id with one was forgotten. */
   private long passedMillis = Long.MIN_VALUE;
 
+  /** For each id that was answered {@code Expired}, the latest deadline that was refused. */
+  private final TreeMap<Bytes, Long> expiredMillis = new TreeMap<>();
+
   public SerialStore(Map<Bytes, Cell> opening) {
     cells = new TreeMap<>(opening);
   }
@@ -46,7 +49,8 @@ public final class SerialStore {
       boolean same = outcome.transaction().ops().equals(transaction.ops());
       return Optional.of(same ? outcome.answer() : new Answer.IdReused());
     }
-    return transaction.untilMillis() <= passedMillis
+    long expired = expiredMillis.getOrDefault(transaction.id(), Long.MIN_VALUE);
+    return transaction.untilMillis() <= Math.max(passedMillis, expired)
         ? Optional.of(new Answer.Expired())
         : Optional.empty();
   }
@@ -54,6 +58,12 @@ public final class SerialStore {
   public Answer record(RunOnce transaction, Answer answer) {
     outcomes.put(transaction.id(), new Outcome(transaction, answer));
     return answer;
+  }
+
+  /** From now on, no request with this id and deadline runs. */
+  Answer expire(RunOnce transaction) {
+    expiredMillis.merge(transaction.id(), transaction.untilMillis(), Math::max);
+    return new Answer.Expired();
   }
 
   public Answer status(Bytes id) {

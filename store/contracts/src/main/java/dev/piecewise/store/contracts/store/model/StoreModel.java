@@ -127,9 +127,9 @@ public final class StoreModel implements SharedModel<Store.Request> {
     if (stage instanceof Waiting(RunOnce late)
         && late.untilMillis() != RunOnce.NO_DEADLINE
         && store.status(late.id()) instanceof Answer.Unknown) {
-      // A clock may show any time, so this does not bind other requests.
-      var expired = new Open(caller, new Done(new Answer.Expired()));
-      actions.mishap("expire " + name, _ -> open.put(name, expired));
+      // Clocks may show any time, so this may happen at any time. But it binds every resend.
+      actions.mishap(
+          "expire " + name, _ -> open.put(name, new Open(caller, new Done(store.expire(late)))));
     }
   }
 
