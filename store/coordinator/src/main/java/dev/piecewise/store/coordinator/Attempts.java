@@ -7,14 +7,26 @@ import dev.piecewise.store.contracts.shard.Attempt;
 
 /** Gives attempts their names, and transactions their ages. */
 final class Attempts {
+  /**
+   * How long a shard's vote shows that this coordinator's stamps are not about to be forgotten. It
+   * must be well below the shards' forgetting period, which passes between sealing and forgetting.
+   */
+  private static final long FRESH_SECONDS = 2;
+
   private long lastNumber;
 
   /** The highest stamp below which some shard refuses attempts. */
   private long sealedBelow;
 
+  /** What the clock showed for the latest attempt, and what it had shown by the latest vote. */
+  private long namedAtSeconds;
+
+  private long votedAtSeconds;
+
   /** The name for the next attempt. It stays free until it is {@link #used}. */
   Attempt next(Context context) {
-    long stamp = Math.max(sealedBelow, context.clockMillis() / 1000);
+    namedAtSeconds = context.clockMillis() / 1000;
+    long stamp = Math.max(sealedBelow, namedAtSeconds);
     // An incarnation tells apart only the starts of one machine.
     long origin = (address(context) << Integer.SIZE) ^ context.incarnation();
     return new Attempt(stamp, origin, lastNumber + 1);
@@ -31,6 +43,19 @@ final class Attempts {
   /** Lets a coordinator whose clock is behind go on working. */
   void sealed(long below) {
     sealedBelow = Math.max(sealedBelow, below);
+  }
+
+  /** A shard has voted on an attempt, and so has told of any seal above its stamp. */
+  void voted() {
+    votedAtSeconds = namedAtSeconds;
+  }
+
+  /**
+   * Whether the shards may have forgotten the stamp of the {@link #next} attempt without a word to
+   * this coordinator. Their seals follow the fastest clock that has ever written.
+   */
+  boolean mayBeStale() {
+    return Math.abs(namedAtSeconds - votedAtSeconds) > FRESH_SECONDS;
   }
 
   private static long address(Context context) {

@@ -24,6 +24,9 @@ final class Job {
   long askedAtMillis;
   int conflicts;
 
+  /** Whether a shard has answered its {@link Round#stampCheck}. It makes only one, however slow. */
+  boolean stampChecked;
+
   /** What the votes of its round have read so far. */
   long resultBytes;
 

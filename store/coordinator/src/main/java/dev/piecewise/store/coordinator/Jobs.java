@@ -92,6 +92,11 @@ final class Jobs {
         return;
       }
     }
+    if (round.mayWrite() && !job.stampChecked && attempts.mayBeStale()) {
+      context.mark("checked its stamp");
+      round = Round.stampCheck(attempt, calls.getFirst().slot(), context.self(Shard.CLIENT));
+      calls = round.unanswered();
+    }
     attempts.used(attempt);
     job.round = round;
     job.askedAtMillis = gate.nowMillis(context);
@@ -109,6 +114,10 @@ final class Jobs {
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
       tellGate(job, voted, context);
+      // A read is answered whatever its stamp.
+      if (job.round instanceof Ballot || job.round.isStampCheck()) {
+        attempts.voted();
+      }
     }
     if (whole.isPresent()) {
       conclude(job, whole.get(), context);
@@ -139,12 +148,16 @@ final class Jobs {
   }
 
   private void conclude(Job job, Shard.Reply reply, Context context) {
-    boolean mayHaveWritten = endRound(job).mayWrite();
+    Round round = endRound(job);
+    boolean mayHaveWritten = round.mayWrite();
     if (reply instanceof Shard.Forgotten && mayHaveWritten) {
       context.mark("attempt forgotten");
       giveUp(job, true, context);
     } else if (reply instanceof Shard.Forgotten) {
       retry(job, context);
+    } else if (round.isStampCheck()) {
+      job.stampChecked = true;
+      start(job, context);
     } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal)) {
       switch (refusal) {
         case CONFLICT -> retry(job, context);

@@ -51,7 +51,7 @@ public final class StoreProof implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            List.of(Together.onLogModels()),
+            List.of(Together.onLogModels(), IdleCoordinator.check()),
             FairWeather.checks(),
             Together.controls(),
             Resharded.checks())
