@@ -69,7 +69,8 @@ final class IdStory {
           transaction(Fate.REFUSED, firstChanceNanos, steps),
           transaction(Fate.HAPPENED, firstChanceNanos, excuse(ops)));
     }
-    if (firstChanceNanos == Exchange.NEVER) {
+    if (firstChanceNanos == Exchange.NEVER
+        || (decision == null && exchanges.stream().anyMatch(this::expiresOriginal))) {
       return List.of(transaction(Fate.REFUSED, original.sentNanos(), steps));
     }
     Fate fate = decision == null ? Fate.UNKNOWN : Fate.HAPPENED;
@@ -83,6 +84,8 @@ final class IdStory {
     if (isUntimely(exchange)) {
       if (exchange.says("EXPIRED") && exchange.sentNanos() > decidedNanos()) {
         findings.add(UNSTEADY_ID, "an outcome was told and then was not on record", exchanges);
+      } else if (expiresOriginal(exchange) && decision != null) {
+        findings.add(UNSTEADY_ID, "an id expired and then had an outcome", exchanges);
       }
     } else if (isRequest(exchange) && !isOriginal(exchange)) {
       if (!exchange.says("IDREUSED")) {
@@ -130,6 +133,11 @@ final class IdStory {
 
   private boolean isOriginal(Exchange exchange) {
     return original != null && exchange.command().equals(original.command());
+  }
+
+  /** Such a reply is final: no copy of the request has taken effect, and none will. */
+  private boolean expiresOriginal(Exchange exchange) {
+    return isOriginal(exchange) && isUntimely(exchange) && exchange.says("EXPIRED");
   }
 
   private static boolean isRequest(Exchange exchange) {

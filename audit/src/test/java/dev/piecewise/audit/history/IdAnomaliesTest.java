@@ -66,6 +66,29 @@ class IdAnomaliesTest {
   }
 
   @Test
+  void anExpiredIdBindsTheRequestsThatWereInDoubt() {
+    isAllowed(
+        """
+        1 1-2 TXN t UNTIL 5 SET x a, = -INDOUBT
+        2 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        2 8-9 GET x = nil
+        """);
+    shows(
+        REFUSED_WRITE,
+        """
+        1 1-2 TXN t UNTIL 5 SET x a, = -INDOUBT
+        2 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        2 8-9 GET x = a,
+        """);
+    shows(
+        UNSTEADY_ID,
+        """
+        1 1-9 TXN t UNTIL 5 SET x a, = +COMMITTED
+        2 6-7 TXN t UNTIL 5 SET x a, = -EXPIRED
+        """);
+  }
+
+  @Test
   void anIdIsUsedForSomethingElse() {
     shows(
         UNSTEADY_ID,
