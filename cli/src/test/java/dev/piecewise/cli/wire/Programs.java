@@ -25,7 +25,7 @@ public final class Programs {
   }
 
   /** Skips the test if a package is missing, except in CI, where that fails it. */
-  static void require(boolean installed, String debianPackage) {
+  public static void require(boolean installed, String debianPackage) {
     if (installed) {
       return;
     }
