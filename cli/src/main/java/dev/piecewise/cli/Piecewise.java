@@ -14,6 +14,7 @@ import dev.piecewise.cli.cluster.DrainCommand;
 import dev.piecewise.cli.cluster.LocateCommand;
 import dev.piecewise.cli.cluster.MoveCommand;
 import dev.piecewise.cli.cluster.NodeCommand;
+import dev.piecewise.cli.cluster.RecoverCommand;
 import dev.piecewise.cli.cluster.RemoveCommand;
 import dev.piecewise.cli.cluster.SplitCommand;
 import dev.piecewise.cli.cluster.StartCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
       MoveCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      RecoverCommand.class,
       AddCommand.class,
       BenchCommand.class,
       BenchIgniteCommand.class,

@@ -67,7 +67,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         Ports.requireFree(cluster.config.nodes());
         Folders.writeConfig(folder.configFile(), cluster.config);
       }
-      cluster.launch(cluster.config.ids(), List.of());
+      cluster.launch(cluster.config.ids());
       cluster.awaitServing();
       return cluster;
     }
@@ -86,7 +86,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       for (int id = first; id < first + count; id++) {
         cluster = cluster.admit(id, coordinatorOnly);
       }
-      cluster.launch(cluster.ids().subList(first, first + count), List.of());
+      cluster.launch(cluster.ids().subList(first, first + count));
       cluster.await(CATCH_UP_LIMIT, status -> status.nodes().getLast().state() == Status.Life.UP);
       return cluster;
     }
@@ -109,9 +109,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   /** Starts one node on whatever its folder holds, and returns once it answers. */
-  public void start(int id, String... flags) throws IOException, InterruptedException {
+  public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      if (config.node(id).removed() || !launch(List.of(id), List.of(flags))) {
+      if (config.node(id).removed() || !launch(List.of(id))) {
         throw new Exit(Exit.BAD_INPUT, "node " + id + " has been removed from the cluster.");
       }
     }
@@ -201,8 +201,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
    * Sees to it that these nodes answer. If one cannot start, stops those that it started. Returns
    * false if one stopped at once because it had been removed.
    */
-  private boolean launch(List<Integer> ids, List<String> flags)
-      throws IOException, InterruptedException {
+  private boolean launch(List<Integer> ids) throws IOException, InterruptedException {
     Map<Integer, Process> spawned = new HashMap<>();
     Instant deadline = Instant.now().plus(START_LIMIT);
     boolean launched = false;
@@ -211,7 +210,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       List<Integer> silent = Survey.silentAmong(config, wanted);
       while (!silent.isEmpty()) {
         for (int id : silent) {
-          if (!keepStarting(id, flags, spawned)) {
+          if (!keepStarting(id, spawned)) {
             markRemoved(id);
             wanted.remove(Integer.valueOf(id));
           }
@@ -239,13 +238,12 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
    * A process that is not ours may be starting, paused or dying, so it is left to show which.
    * Returns false if ours has ended with success, as only a removed node's does.
    */
-  private boolean keepStarting(int id, List<String> flags, Map<Integer, Process> spawned)
-      throws IOException {
+  private boolean keepStarting(int id, Map<Integer, Process> spawned) throws IOException {
     var node = new NodeProcess(folder, id);
     Process ours = spawned.get(id);
     if (ours == null && node.find().isEmpty()) {
       Ports.requireFree(List.of(config.node(id)));
-      spawned.put(id, node.spawn(processorsForEach(), tenure, flags));
+      spawned.put(id, node.spawn(processorsForEach(), tenure));
     } else if (ours != null && !ours.isAlive()) {
       if (ours.exitValue() == Exit.HELD) {
         return false;

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,10 +35,6 @@ import picocli.CommandLine.Spec;
       "A new node enters a running cluster with --join, and is started the same way ever after."
     })
 public final class NodeCommand implements Callable<Integer> {
-  static final String ACCEPT_RISK =
-      "Trusts the data folder to be the latest, for when another node is gone for good. If it is"
-          + " an old copy, confirmed writes may be lost.";
-
   @Spec private CommandSpec spec;
 
   @Option(
@@ -56,9 +51,6 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--until-end-of-input", description = "Stops when standard input is closed.")
   private boolean untilEndOfInput;
-
-  @Option(names = "--accept-risk", description = ACCEPT_RISK)
-  private boolean acceptRisk;
 
   @ArgGroup(multiplicity = "1")
   private Description description;
@@ -157,14 +149,7 @@ public final class NodeCommand implements Callable<Integer> {
     if (founded.isEmpty()) {
       return Exit.HELD;
     }
-    // The operator vouched for the folder as it was, not for what a later fault leaves of it.
-    var vouched = new AtomicBoolean(acceptRisk);
-    Keeper.keep(
-        data,
-        onFailure -> {
-          StoreNode node = StoreNode.start(founded.get(), id, data, onFailure);
-          return vouched.getAndSet(false) ? node.acceptRisk() : node;
-        });
+    Keeper.keep(data, onFailure -> StoreNode.start(founded.get(), id, data, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     bootstrap.awaitConfirmation(ended::isDone);
     ended.get();

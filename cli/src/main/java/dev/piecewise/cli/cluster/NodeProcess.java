@@ -40,7 +40,7 @@ record NodeProcess(ClusterFolder folder, int id) {
   }
 
   /** Starts a process that acts as if it had so many processors. */
-  Process spawn(int processors, LocalCluster.Tenure tenure, List<String> flags) throws IOException {
+  Process spawn(int processors, LocalCluster.Tenure tenure) throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       // In a session of its own, it is spared the Ctrl-C and the hang-up of this terminal.
@@ -52,7 +52,6 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
 
-    command.addAll(flags);
     if (tenure == LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES) {
       // Its input is a pipe from this process, which closes however that ends.
       command.add("--until-end-of-input");

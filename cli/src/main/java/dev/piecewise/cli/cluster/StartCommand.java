@@ -5,7 +5,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -22,20 +21,11 @@ public final class StartCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE", description = "The node's id, from 0.")
   private int id;
 
-  @Option(names = "--accept-risk", description = NodeCommand.ACCEPT_RISK)
-  private boolean acceptRisk;
-
   @Override
   public Integer call() throws Exception {
     LocalCluster cluster = LocalCluster.in(where.folder());
     var member = Exit.onBadInput(() -> cluster.config().node(id));
-    if (!acceptRisk) {
-      cluster.start(id);
-    } else if (cluster.process(id).isEmpty()) {
-      cluster.start(id, "--accept-risk");
-    } else {
-      throw new Exit(Exit.BAD_INPUT, "node " + id + " is running: stop it first.");
-    }
+    cluster.start(id);
     spec.commandLine().getOut().printf("Node %d answers on %s.%n", id, member.client());
     return Exit.HELD;
   }

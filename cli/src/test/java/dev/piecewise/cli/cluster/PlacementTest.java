@@ -9,7 +9,6 @@ import dev.piecewise.cli.Piecewise;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.cluster.Status.Health;
-import dev.piecewise.cli.cluster.Status.Life;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -158,68 +157,6 @@ class PlacementTest {
     }
   }
 
-  @Test
-  void anOperatorMayVouchForADiskWhenAnotherIsGoneForGood() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 2)) {
-      write(cluster, 0);
-      cluster.kill(2);
-      cluster.kill(1);
-      cluster.start(1);
-      try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "key0")).matches(Reply::asksAgain);
-      }
-      assertThat(cluster.status().nodes().get(1).state()).isEqualTo(Life.RECOVERING);
-
-      cluster.run("start", 1, "--accept-risk").isRefused("stop it first");
-      cluster.kill(1);
-      cluster.run("start", 1, "--accept-risk").succeeds();
-      cluster.await("both serve", status -> status.count(Health.DEGRADED) == 2);
-      assertAllRead(cluster, 0);
-    }
-  }
-
-  @Test
-  void aDirectoryThatHasLostItsLastChangesLearnsThemFromTheHosts() throws Exception {
-    try (var cluster = TestCluster.start(dir, 5, 1, "--no-balance", "--repair-after=3600")) {
-      write(cluster, 0);
-      cluster.kill(2);
-      cluster.run("move", 0, "--to", "3,4,0").succeeds();
-      for (int node : List.of(0, 1)) {
-        cluster.kill(node);
-        Folders.erase(cluster.data(node));
-        cluster.start(node);
-      }
-      cluster.run("start", 2, "--accept-risk").succeeds();
-
-      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
-      assertAllRead(cluster, 3);
-    }
-  }
-
-  @Test
-  void noDiskIsVouchedForWhileNodesThatMayKnowBetterAreAway() throws Exception {
-    try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
-      write(cluster, 0);
-      cluster.kill(2);
-      cluster.run("move", 0, "--to", "3,4,5").succeeds();
-      List.of(0, 1, 3, 4, 5).forEach(cluster::kill);
-      for (int node : List.of(0, 1)) {
-        Folders.erase(cluster.data(node));
-        cluster.start(node);
-      }
-      cluster.run("start", 2, "--accept-risk").succeeds();
-
-      // Pinning the shard to its old nodes would give an epoch a second meaning.
-      assertThat(cluster.run("move", 0, "--to", "0,1,2", "--timeout", "8s").exitCode())
-          .isEqualTo(3);
-      for (int node : List.of(3, 4, 5)) {
-        cluster.start(node);
-      }
-      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
-      assertAllRead(cluster, 2);
-    }
-  }
-
   private Survey survey() {
     return LocalCluster.in(new ClusterFolder(dir)).survey();
   }
@@ -243,7 +180,7 @@ class PlacementTest {
         .start();
   }
 
-  private static void write(TestCluster cluster, int node) throws IOException {
+  static void write(TestCluster cluster, int node) throws IOException {
     try (var client = cluster.connect(node)) {
       for (int key = 0; key < KEYS; key++) {
         assertThat(insist(client, "SET", "key" + key, "" + key)).isEqualTo(new Reply.Status("OK"));
@@ -251,7 +188,7 @@ class PlacementTest {
     }
   }
 
-  private static void assertAllRead(TestCluster cluster, int node) throws IOException {
+  static void assertAllRead(TestCluster cluster, int node) throws IOException {
     try (var client = cluster.connect(node)) {
       for (int key = 0; key < KEYS; key++) {
         assertThat(insist(client, "GET", "key" + key)).isEqualTo(new Reply.Bulk("" + key));
@@ -260,7 +197,7 @@ class PlacementTest {
     }
   }
 
-  private static Reply insist(Client client, String... command) throws IOException {
+  static Reply insist(Client client, String... command) throws IOException {
     Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
     Reply reply = client.call(command);
     while (reply.asksAgain() && Instant.now().isBefore(deadline)) {

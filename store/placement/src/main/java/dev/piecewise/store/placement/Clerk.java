@@ -75,6 +75,7 @@ final class Clerk {
       case Change.Drain(int node) -> assign(node, Role.DRAINED);
       case Change.Undrain(int node) -> assign(node, Role.HOLDER);
       case Change.Remove(int node) -> remove(node);
+      case Change.DeclareLost(List<Integer> nodes) -> declareLost(nodes);
       case Change.Join join -> join(join);
     };
   }
@@ -178,6 +179,18 @@ final class Clerk {
       return refusal(Reason.NOT_DRAINED, node);
     }
     register.putMember(node, member.addresses(), Role.REMOVED);
+    return DONE;
+  }
+
+  private Ruling declareLost(List<Integer> nodes) {
+    for (int node : nodes) {
+      if (chart().member(node).isEmpty()) {
+        return refusal(Reason.NO_SUCH_NODE, node);
+      }
+    }
+    for (int node : chart().remaining(nodes)) {
+      register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
+    }
     return DONE;
   }
 

@@ -161,6 +161,22 @@ final class Foreman {
     Drains.endFinished(register);
   }
 
+  /** With no replica left there is nobody to agree to a move, and nothing to copy. */
+  private void replaceLostShards(Context context) {
+    for (Group shard : register.draft().shards()) {
+      if (register.draft().remaining(shard.hosts()).isEmpty()) {
+        new Loads(register.draft(), roll::isUp, settings.replicas())
+            .mend(List.of(), _ -> true)
+            .ifPresent(
+                nodes -> {
+                  register.put(shard.settledOn(nodes, false));
+                  end(shard, new Outcome.RolledBack());
+                  context.mark("lost shard replaced");
+                });
+      }
+    }
+  }
+
   private Optional<Receipt> receiptFor(Group group) {
     return register.open().stream()
         .filter(receipt -> receipt.group().equals(Optional.of(group.id())))
@@ -172,6 +188,7 @@ final class Foreman {
    * members, as far as they live. A founding can, since the parent has not been told.
    */
   void giveUpOnTheDead(Context context) {
+    replaceLostShards(context);
     for (Group group : register.draft().groups()) {
       if (group.task().isEmpty() || group.destination().stream().noneMatch(roll::isDead)) {
         continue;

@@ -28,6 +28,11 @@ import java.util.TreeMap;
  * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
  * has a chart that the directory has proven to be the latest since this start. Any later chart that
  * gives it the replica again waits for its {@code ready} before the group counts on it.
+ *
+ * <p>An old disk may also hold a replica of a group that has left this node. Were its fellows'
+ * disks old too, they would take each other for the group after a power cut. So a replica is told
+ * that it is {@linkplain Tenancy.Listed listed} only once the host is sure, or has completed a
+ * {@link TopologySync}.
  */
 public final class Host implements Machine<Object> {
   /** What a host serves, the main interface first. */
@@ -49,10 +54,12 @@ public final class Host implements Machine<Object> {
   /**
    * For operators.
    *
-   * @param informed whether it has had news since it started, and has acted on it
+   * @param informed whether it has learned a chart no older than its start, and has acted on it
+   * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
    * @param groups those that it has a replica of and should
    */
-  public record Status(Chart chart, boolean informed, List<Integer> groups) {}
+  public record Status(
+      Chart chart, boolean informed, List<Integer> awaited, List<Integer> groups) {}
 
   private record Tick() {}
 
@@ -67,19 +74,17 @@ public final class Host implements Machine<Object> {
   private long ready = Chart.NONE.epoch();
   private boolean sure;
 
-  /** The epoch of its chart when it first had news from anyone. */
-  private long firstNews = Long.MAX_VALUE;
+  /** Null once its chart is known to be no older than this start. */
+  private TopologySync sync;
+
+  /** The epoch of its chart at that moment. */
+  private long syncedAt = Long.MAX_VALUE;
 
   /** The directory's leader, if it has spoken since the last tick. */
   private int leader = Post.HEARSAY;
 
   /** The one that was reported to at the last tick. */
   private int reportedTo = Post.HEARSAY;
-
-  /** Null unless the roll is being called. */
-  private Muster muster;
-
-  private int calls;
 
   public Host(Setting setting, PlacementSettings settings) {
     this.setting = setting;
@@ -95,12 +100,8 @@ public final class Host implements Machine<Object> {
   }
 
   public Status status() {
-    return new Status(chart, ready >= firstNews, tenants.staying());
-  }
-
-  /** After {@link Post.CallTheRoll}: the nodes that must answer before a disk is vouched for. */
-  public List<Integer> awaited() {
-    return muster.awaited(chart, nodes());
+    List<Integer> awaited = sync == null ? List.of() : sync.awaited(chart);
+    return new Status(chart, ready >= syncedAt, awaited, tenants.staying());
   }
 
   @Override
@@ -108,9 +109,15 @@ public final class Host implements Machine<Object> {
     chart = Rows.chartIn(context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE), chart);
     durable = chart.epoch();
     tenants.recover(context);
+    sync = new TopologySync(setting.seed(), context.self().node());
     if (!chart.equals(Chart.NONE)) {
       settle(context);
       publish(context);
+    }
+    finishSyncIfDue(context);
+    // Other nodes give the directory one tick to answer first.
+    if (sync != null && directory().contains(context.self().node())) {
+      sync.askAll(chart, context);
     }
     report(context);
     context.setTimer(new Tick(), settings.tick());
@@ -120,27 +127,27 @@ public final class Host implements Machine<Object> {
   public void receive(Object message, Context context) {
     switch (message) {
       case Post.News news -> hear(news, context);
-      case Post.Query(int node, long known) -> {
-        if (!chart.equals(Chart.NONE)) {
-          context.send(Post.HOST.at(node), hearsay(known));
+      case Post.Query(int node, long known, long incarnation) -> {
+        var reply = new Post.QueryReply(context.self().node(), incarnation, hearsay(known));
+        context.send(Post.HOST.at(node), reply);
+        if (sync != null) {
+          sync.askBack(node, chart, context);
         }
       }
-      case Post.CallTheRoll() ->
-          muster =
-              new Muster(new Post.Call(context.incarnation(), ++calls), settings.patience().down());
-      case Post.RollCall(int node, Chart theirs, Post.Call call) -> {
-        if (theirs.epoch() > chart.epoch()) {
-          adopt(theirs.since(chart.epoch()), context);
+      case Post.QueryReply reply -> {
+        boolean caughtUp = hear(reply.news(), context);
+        if (caughtUp && reply.incarnation() == context.incarnation()) {
+          stopWaitingFor(List.of(reply.node()), context);
         }
-        var answer =
-            new Post.Present(context.self().node(), durable, hearsay(theirs.epoch()), call);
-        context.send(Post.HOST.at(node), answer);
       }
-      case Post.Present answer when muster != null -> {
-        hear(answer.news(), context);
-        muster.hear(answer);
+      case Post.NodesLost(List<Integer> nodes) -> stopWaitingFor(nodes, context);
+      case Post.ReplaceDirectory(long epoch, List<Integer> members)
+          when epoch == chart.epoch()
+              && members.stream().allMatch(id -> chart.member(id).isPresent()) -> {
+        Group directory = chart.group(Group.DIRECTORY).orElseThrow().settledOn(members, false);
+        adopt(new Chart(epoch + 1, List.of(), List.of(directory.inEpoch(epoch + 1))), context);
       }
-      case Post.Present _ -> {}
+      case Post.ReplaceDirectory _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Relay(var client, var answer) -> context.send(client, answer);
       case Tenancy.Left(int group) -> {
@@ -164,11 +171,10 @@ public final class Host implements Machine<Object> {
         reportedTo = leader;
         leader = Post.HEARSAY;
         report(context);
-        if (reportedTo == Post.HEARSAY) {
+        if (sync != null) {
+          sync.askAll(chart, context);
+        } else if (reportedTo == Post.HEARSAY) {
           askAround(context);
-        }
-        if (muster != null) {
-          muster.call(chart, nodes(), context);
         }
         context.setTimer(reminder, settings.tick());
       }
@@ -176,18 +182,22 @@ public final class Host implements Machine<Object> {
     }
   }
 
-  private void hear(Post.News news, Context context) {
-    if (news.since() <= chart.epoch() && chart.epoch() < news.changes().epoch()) {
-      adopt(news.changes().since(chart.epoch()), context);
+  /** Returns whether its chart is now at least as recent as the news. */
+  private boolean hear(Post.News news, Context context) {
+    if (chart.epoch() < news.changes().epoch()) {
+      Chart changes = news.changes().since(chart.epoch());
+      // Otherwise the news leaves a gap, or comes from a cluster whose history has diverged.
+      if (chart.with(changes).fingerprint() == news.fingerprint()) {
+        adopt(changes, context);
+      }
     }
-    boolean caughtUp = chart.epoch() >= news.changes().epoch();
-    if (caughtUp) {
-      firstNews = Math.min(firstNews, chart.epoch());
-    }
+    boolean caughtUp =
+        chart.epoch() > news.changes().epoch() || chart.fingerprint() == news.fingerprint();
     if (!sure && caughtUp && news.freshFor().equals(Optional.of(context.incarnation()))) {
       sure = true;
       settle(context);
     }
+    finishSyncIfDue(context);
     if (news.leader() != Post.HEARSAY) {
       leader = news.leader();
       if (news.changes().epoch() < chart.epoch()) {
@@ -197,6 +207,22 @@ public final class Host implements Machine<Object> {
         reportedTo = leader;
         report(context);
       }
+    }
+    return caughtUp;
+  }
+
+  private void stopWaitingFor(List<Integer> nodes, Context context) {
+    if (sync != null) {
+      nodes.forEach(sync::stopWaitingFor);
+      finishSyncIfDue(context);
+    }
+  }
+
+  private void finishSyncIfDue(Context context) {
+    if (sync != null && (sure || sync.isComplete(chart))) {
+      sync = null;
+      syncedAt = chart.epoch();
+      settle(context);
     }
   }
 
@@ -224,6 +250,9 @@ public final class Host implements Machine<Object> {
     if (tenants.admit(chart, context)) {
       ready = durable;
     }
+    if (sync == null) {
+      tenants.list(chart, context);
+    }
     if (sure) {
       tenants.evict(chart, context);
     }
@@ -241,7 +270,7 @@ public final class Host implements Machine<Object> {
     int nodes = nodes();
     if (nodes > 1) {
       int other = (self + 1 + context.choose(nodes - 1)) % nodes;
-      context.send(Post.HOST.at(other), new Post.Query(self, chart.epoch()));
+      TopologySync.ask(other, chart, context);
     }
   }
 
@@ -250,7 +279,7 @@ public final class Host implements Machine<Object> {
   }
 
   private Post.News hearsay(long known) {
-    return new Post.News(known, chart.since(known), Post.HEARSAY, Optional.empty());
+    return new Post.News(chart.fingerprint(), chart.since(known), Post.HEARSAY, Optional.empty());
   }
 
   private List<Integer> directory() {

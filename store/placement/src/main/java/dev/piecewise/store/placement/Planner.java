@@ -47,7 +47,7 @@ final class Planner {
     switch (change) {
       case Change.Split _, Change.Move _ -> keepCalm();
       case Change.Join _, Change.Undrain _, Change.Unpin _ -> calm = 0;
-      case Change.Drain _, Change.Remove _ -> {}
+      case Change.Drain _, Change.Remove _, Change.DeclareLost _ -> {}
     }
   }
 

@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
+import java.util.List;
 import java.util.Optional;
 
 /** What hosts and the directory say to each other. */
@@ -45,27 +46,37 @@ public final class Post {
   public sealed interface ToHost {}
 
   /**
-   * What a committed chart has beyond the epoch {@code since}.
+   * What a committed chart has beyond some epoch.
    *
+   * @param fingerprint that of the whole chart, which a receiver must arrive at
    * @param leader the directory's leader, who sent this, or {@link #HEARSAY}
    * @param freshFor no later chart had been shown to anyone when this incarnation started
    */
-  public record News(long since, Chart changes, int leader, Optional<Long> freshFor)
+  public record News(long fingerprint, Chart changes, int leader, Optional<Long> freshFor)
       implements ToHost {}
 
-  /** From a host that gets no answer from the directory, which may have moved. */
-  public record Query(int node, long known) implements ToHost {}
+  /** From a host that gets no answer from the directory, or is in its {@link TopologySync}. */
+  public record Query(int node, long known, long incarnation) implements ToHost {}
 
-  /** From an operator who means to vouch for the node's disk: see {@link Muster}. */
-  public record CallTheRoll() implements ToHost {}
+  /** Answers a {@link Query} of that incarnation with all that the node knows beyond it. */
+  public record QueryReply(int node, long incarnation, News news) implements ToHost {}
 
-  /** Names one calling of the roll. An answer to an earlier one may say less than is known now. */
-  public record Call(long incarnation, int number) {}
+  /** From an operator: these nodes are lost for good, so a {@link TopologySync} need not wait. */
+  public record NodesLost(List<Integer> nodes) implements ToHost {
+    public NodesLost {
+      nodes = List.copyOf(nodes);
+    }
+  }
 
-  public record RollCall(int node, Chart chart, Call call) implements ToHost {}
-
-  /** Answers a {@link RollCall} with all that the node knows beyond it. */
-  public record Present(int node, long durable, News news, Call call) implements ToHost {}
+  /**
+   * From an operator, to one host that has the latest chart, when every replica of the directory is
+   * lost and so nobody else can change that chart: these nodes are to hold it.
+   */
+  public record ReplaceDirectory(long epoch, List<Integer> members) implements ToHost {
+    public ReplaceDirectory {
+      members = List.copyOf(members);
+    }
+  }
 
   public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
 }

@@ -33,7 +33,7 @@ final class Reign {
 
   /**
    * Until it knows as much as its own host, it changes nothing: its log may have lost its end, and
-   * a {@link Muster} has then given every host what was lost.
+   * a forced recovery has then waited until every host has what was lost.
    */
   private boolean abreast;
 
@@ -94,11 +94,11 @@ final class Reign {
 
   /**
    * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
-   * lost its end, because an operator vouched for a replica that lagged. Then it must not go on
-   * from the old chart, or hosts would erase the shards that have moved since.
+   * lost its end, in a forced recovery. Then it must not go on from the old chart, or hosts would
+   * erase the shards that have moved since.
    */
   void recall(Chart chart, Context context) {
-    if (chart.epoch() > register.draft().epoch()) {
+    if (chart.epoch() > register.draft().epoch() && chart.descendsFrom(register.draft())) {
       context.mark("chart recalled");
       register.restore(chart);
       register.flush(context);
@@ -188,11 +188,9 @@ final class Reign {
     context.send(Post.HOST.at(node), news(since, freshFor, context));
   }
 
-  /** Most heartbeats find nothing new, and must not cost a pass over the chart. */
   private Post.News news(long since, Optional<Long> freshFor, Context context) {
     Chart chart = register.committed();
-    Chart changes =
-        since < chart.epoch() ? chart.since(since) : new Chart(chart.epoch(), List.of(), List.of());
-    return new Post.News(since, changes, context.self().node(), freshFor);
+    Chart changes = chart.since(since);
+    return new Post.News(chart.fingerprint(), changes, context.self().node(), freshFor);
   }
 }

@@ -13,13 +13,16 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The replicas on a host's node, by group. Each of these sets holds the one after it. */
+/** The replicas on a host's node, by group. Each of the first three sets holds the next. */
 final class Tenants {
   /** Stored: those that may have something on disk. */
   private final TreeSet<Integer> held = new TreeSet<>();
 
   private final TreeSet<Integer> running = new TreeSet<>();
   private final TreeSet<Integer> leaving = new TreeSet<>();
+
+  /** Those running ones that have been told that they are listed. */
+  private final TreeSet<Integer> listed = new TreeSet<>();
 
   /** Those that it should lead come first, so that they are dealt evenly to its threads. */
   static List<Integer> wantedOn(int node, Chart chart) {
@@ -67,6 +70,15 @@ final class Tenants {
     return wanted.stream().noneMatch(leaving::contains);
   }
 
+  /** The chart is no older than this start, so the replicas that it lists are not former ones. */
+  void list(Chart chart, Context context) {
+    for (int group : wantedOn(context.self().node(), chart)) {
+      if (!leaving.contains(group) && listed.add(group)) {
+        context.send(tenant(group, context), new Tenancy.Listed());
+      }
+    }
+  }
+
   void evict(Chart chart, Context context) {
     List<Integer> wanted = wantedOn(context.self().node(), chart);
     for (int group : running) {
@@ -79,6 +91,7 @@ final class Tenants {
   void left(int group, Chart chart, Context context) {
     Require.ofSender(leaving.remove(group), "a tenant leaves only when it is told to");
     running.remove(group);
+    listed.remove(group);
     if (wantedOn(context.self().node(), chart).contains(group)) {
       context.mark("replica wanted again while leaving");
     } else {

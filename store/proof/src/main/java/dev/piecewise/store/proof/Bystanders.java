@@ -15,10 +15,12 @@ import dev.piecewise.store.participant.checks.Participants;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.replication.checks.Replicas;
 import dev.piecewise.store.table.TableSettings;
 import dev.piecewise.store.table.checks.RealTables;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The shards of a large cluster that have no monitors of their own, as one piece for each layer. To
@@ -28,7 +30,7 @@ final class Bystanders {
   private Bystanders() {}
 
   static Piece of(ShardMap map, List<ShardMap.Owner> shards, TableSettings settings) {
-    Piece logs = logs();
+    Piece logs = logs(Replica::withoutOwner);
     Piece tables = RealTables.replicas("", List.of(), settings);
     Piece participants = participants(map);
     for (ShardMap.Owner shard : shards) {
@@ -46,8 +48,9 @@ final class Bystanders {
   }
 
   /** The replicas of any log. None is started. */
-  static Piece logs() {
-    return Piece.real("replication").bind(_ -> new Replica(Replicas.TINY), Log.REPLICA, Raft.PEER);
+  static Piece logs(Function<ReplicationSettings, Replica> replica) {
+    return Piece.real("replication")
+        .bind(_ -> replica.apply(Replicas.TINY), Log.REPLICA, Raft.PEER);
   }
 
   /** The participants of any shard. None is started. */

@@ -91,7 +91,7 @@ final class Resharded {
   }
 
   private static Check promises(String name, PlacementSettings.Patience patience) {
-    return check(name, Sites.showingOnly(Placement.DESK, store(patience).and(clients())))
+    return check(name, Sites.showingOnly(Placement.DESK, store(SITES, patience).and(clients())))
         .refines(Placements.model(SITES.founding(), SITES.replicas()))
         .reaches(
             "after a crash and three changes, a read finds four transactions",
@@ -103,7 +103,7 @@ final class Resharded {
   }
 
   private static Check progress(String name) {
-    return check(name, store(Sites.CALM).and(clients()))
+    return check(name, store(SITES, Sites.CALM).and(clients()))
         .patience(100_000)
         .finishes(
             "every change and request has its outcome, and each node runs just its replicas",
@@ -142,30 +142,30 @@ final class Resharded {
     return StorePieces.anyClients(Cluster.COORDINATORS, Tallies.commands(), 2, true);
   }
 
-  private static Piece store(PlacementSettings.Patience patience) {
+  static Piece store(Sites sites, PlacementSettings.Patience patience) {
     Piece coordinators =
-        Coordinators.real(Cluster.COORDINATORS, SITES.founding().map(), Coordinators.PATIENT);
+        Coordinators.real(Cluster.COORDINATORS, sites.founding().map(), Coordinators.PATIENT);
     Piece all =
-        SITES
+        sites
             .placementWithTenants(patience, Resharded::readersOn)
             .and(Sites.nobodyWatching())
-            .and(Shards.promising(participants(), Map.of()))
+            .and(Shards.promising(participants(sites), Map.of()))
             .and(tables())
-            .and(logs())
+            .and(logs(sites))
             .and(
                 StorePieces.promising(coordinators, false)
                     .watchedBy("the service's promises", ServicePromises::new));
-    return Placements.promising(all, SITES.founding()).watchedBy("honest hosts", HonestHosts::new);
+    return Placements.promising(all, sites.founding()).watchedBy("honest hosts", HonestHosts::new);
   }
 
   private static List<Ref<ShardMap>> readersOn(int node) {
     return Cluster.NODES.contains(node) ? List.of(Store.MAP_READER.at(node)) : List.of();
   }
 
-  private static Piece participants() {
-    Piece piece = Bystanders.participants(SITES.founding().map());
+  private static Piece participants(Sites sites) {
+    Piece piece = Bystanders.participants(sites.founding().map());
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
-      for (int node : SITES.nodes()) {
+      for (int node : sites.nodes()) {
         piece = piece.reserve(Shard.at(node, shard), Map.of());
       }
     }
@@ -176,9 +176,9 @@ final class Resharded {
     return RealTables.replicas("", List.of(), RealTables.tiny(3));
   }
 
-  private static Piece logs() {
-    Piece piece = Bystanders.logs();
-    for (Group group : SITES.founding().groups()) {
+  private static Piece logs(Sites sites) {
+    Piece piece = Bystanders.logs(Replica::new);
+    for (Group group : sites.founding().groups()) {
       for (int node : group.members()) {
         piece =
             piece.reserve(

@@ -54,7 +54,8 @@ public final class StoreProof implements Suite {
             List.of(Together.onLogModels(), IdleCoordinator.check()),
             FairWeather.checks(),
             Together.controls(),
-            Resharded.checks())
+            Resharded.checks(),
+            List.of(FormerReplicaCheck.check()))
         .flatMap(List::stream)
         .toList();
   }

@@ -150,6 +150,12 @@ final class Delivery {
     }
   }
 
+  /** The client is told nothing more until it has saved that position. */
+  void skipTo(long position, Context context) {
+    tell(new Log.SkipTo(position), context);
+    open = false;
+  }
+
   void confirmed(long id, Context context) {
     tell(new Log.Confirmed(reigns, id), context);
   }

@@ -53,6 +53,13 @@ final class Election {
     }
   }
 
+  /** An election that needs every member may have been waiting for just this one. */
+  void onListed(Context context) {
+    if (phase != Phase.STANDING) {
+      poll(context);
+    }
+  }
+
   /** There is a leader, and the caller takes over the timer. */
   void end() {
     enter(Phase.WAITING);
@@ -123,7 +130,7 @@ final class Election {
     if (!count(support.from())) {
       return;
     }
-    if (log.members().hasMajorityIn(blank) && !self.isVouchedFor()) {
+    if (log.members().hasMajorityIn(blank) && !self.isForced()) {
       context.mark("too many logs lost");
     } else {
       stand(context);
@@ -180,6 +187,9 @@ final class Election {
   }
 
   private boolean count(Witness witness) {
+    if (!witness.trusted() && !witness.listed()) {
+      return false;
+    }
     inFavour.put(witness.node(), witness);
     return log.members()
         .isQuorum(

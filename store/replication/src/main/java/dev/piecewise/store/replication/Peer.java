@@ -61,6 +61,11 @@ final class Peer {
     return witness != null && (witness.trusted() || clearingIndex == 0);
   }
 
+  /** Whether it may be a former member on an old disk, so that no quorum may include it. */
+  boolean isUnlisted() {
+    return witness != null && !witness.listed() && !isTrusted();
+  }
+
   boolean isReachable() {
     return silentBeats < settings.timing().silentBeats();
   }
@@ -81,6 +86,8 @@ final class Peer {
       if (from.trusted()) {
         witness = from;
         clearingIndex = 0;
+      } else if (from.listed() && !witness.trusted()) {
+        witness = from;
       }
       return false;
     }

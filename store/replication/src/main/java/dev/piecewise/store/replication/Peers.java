@@ -53,8 +53,13 @@ final class Peers {
   long reachedByQuorum(long own, ToLongFunction<Peer> reached) {
     return log.members()
         .reachedByQuorum(
-            node -> node == self.node() ? own : reached.applyAsLong(at(node)),
+            node ->
+                isUnlisted(node) ? 0 : node == self.node() ? own : reached.applyAsLong(at(node)),
             node -> node == self.node() ? self.isTrusted() : at(node).isTrusted());
+  }
+
+  private boolean isUnlisted(int node) {
+    return node == self.node() ? self.isUnlisted() : at(node).isUnlisted();
   }
 
   boolean hasReachableQuorum() {

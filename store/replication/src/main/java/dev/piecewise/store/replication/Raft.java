@@ -70,10 +70,4 @@ public final class Raft {
 
   /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
   public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}
-
-  /**
-   * From an operator, when a member is gone for good and this one has restarted: trust its disk. If
-   * that disk is in fact old, committed commands may be lost.
-   */
-  public record AcceptRisk() implements Message {}
 }

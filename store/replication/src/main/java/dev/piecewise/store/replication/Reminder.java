@@ -12,6 +12,8 @@ sealed interface Reminder {
     /** The {@link Understudy} has waited long enough. */
     GATHERED,
     ENTRIES_SYNCED,
+    /** A crash would now resume the {@link ForcedRestart}. */
+    RESTART_SYNCED,
     /** A retired replica has durably erased its entries. */
     ERASED
   }

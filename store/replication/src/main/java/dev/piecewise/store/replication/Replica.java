@@ -18,6 +18,7 @@ import java.util.List;
  */
 public final class Replica implements Machine<Object> {
   private final ReplicationSettings settings;
+  private final boolean listedFromTheStart;
   private Standing self;
   private StoredLog log;
   private Delivery client;
@@ -30,8 +31,22 @@ public final class Replica implements Machine<Object> {
   /** From {@link Log.Retire} on, it only waits to be erased. */
   private boolean retiring;
 
+  /** Null unless a forced restart is under way. It then has no role, and hears no peer. */
+  private ForcedRestart restart;
+
+  /** A replica whose owner sends {@link Log.Listed}. */
   public Replica(ReplicationSettings settings) {
+    this(settings, false);
+  }
+
+  private Replica(ReplicationSettings settings, boolean listedFromTheStart) {
     this.settings = settings;
+    this.listedFromTheStart = listedFromTheStart;
+  }
+
+  /** A replica with no owner. Every damaged disk then counts, even that of a former member. */
+  public static Replica withoutOwner(ReplicationSettings settings) {
+    return new Replica(settings, true);
   }
 
   /** Until it has, it knows nothing, and the other accessors must not be called. */
@@ -48,11 +63,13 @@ public final class Replica implements Machine<Object> {
         leader != null ? self.node() : followed(),
         self.isTrusted(),
         !client.isWhole(),
+        restart != null,
         log.members(),
         log.base().index(),
         log.commitIndex(),
         log.durableIndex(),
         log.lastIndex(),
+        log.lastMark().term(),
         log.base().position(),
         client.applied(),
         log.positionAt(log.lastIndex()));
@@ -80,10 +97,16 @@ public final class Replica implements Machine<Object> {
   @Override
   public void start(Context context) {
     self = new Standing(context);
+    if (listedFromTheStart) {
+      self.becomeListed();
+    }
     log = new StoredLog(context.disk());
     client = new Delivery(settings, log);
     election = new Election(settings.timing(), self, log);
-    election.start(context);
+    restart = ForcedRestart.resume(self, log, client, context.disk());
+    if (restart == null) {
+      election.start(context);
+    }
   }
 
   @Override
@@ -94,6 +117,7 @@ public final class Replica implements Machine<Object> {
     }
     switch (message) {
       case Log.Request request -> serve(request, context);
+      case Raft.Message _ when restart != null -> {}
       case Raft.Message fromPeer -> hear(fromPeer, context);
       default -> throw new UnexpectedInput("a replica does not take " + message);
     }
@@ -115,6 +139,7 @@ public final class Replica implements Machine<Object> {
         leader.advance(context);
       }
       case Plain.GATHERED -> leader.release(context);
+      case Plain.RESTART_SYNCED -> restart.onSynced();
       case Plain.ENTRIES_SYNCED -> onSynced(context);
       case Reminder.FollowerSuspected(int node) -> {
         leader.onSuspected(node);
@@ -144,8 +169,26 @@ public final class Replica implements Machine<Object> {
           leader.changeMembers(members, context);
       case Log.Propose _, Log.Confirm _, Log.ChangeMembers _ -> {}
       case Log.Found(List<Integer> members) -> {
-        if (log.found(members, context.disk()) && follower == null) {
+        if (restart == null && log.found(members, context.disk()) && follower == null) {
           election.start(context);
+        }
+      }
+      case Log.Listed() -> {
+        self.becomeListed();
+        if (leader != null) {
+          leader.advance(context);
+        } else if (follower != null) {
+          follower.acknowledge(context);
+        } else if (restart == null) {
+          election.onListed(context);
+        }
+      }
+      case Log.ForceRestart force -> {
+        boolean leaderless = leader == null && follower == null;
+        if (leaderless && restart == null && client.isWhole()) {
+          election.end();
+          context.cancel(Plain.TIMEOUT);
+          restart = ForcedRestart.begin(force, self, log, client, context);
         }
       }
       case Log.Retire _, Log.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
@@ -203,7 +246,6 @@ public final class Replica implements Machine<Object> {
           election.onHandover(context);
         }
       }
-      case Raft.AcceptRisk() -> self.vouch(context);
     }
   }
 
@@ -315,6 +357,10 @@ public final class Replica implements Machine<Object> {
 
   /** After every input: tells the client what has changed, and lets go of what is not needed. */
   private void settle(Context context) {
+    if (restart != null && restart.advance(context)) {
+      restart = null;
+      election.poll(context);
+    }
     if (leader == null || !client.isReigning()) {
       client.follow(followed(), context);
     }

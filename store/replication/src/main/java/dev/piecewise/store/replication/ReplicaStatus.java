@@ -8,6 +8,7 @@ package dev.piecewise.store.replication;
  * @param leader the node that it takes for the leader, which may be its own, or {@code Log.NOBODY}
  * @param trusted false from each start until it has caught up and counts again
  * @param fetching whether its client has yet to open, or is copying another's state
+ * @param forcing whether a forced restart is under way
  * @param baseIndex the entries up to here are forgotten
  * @param forgotten the position at {@code baseIndex}
  * @param applied the position that its client has been given
@@ -21,11 +22,13 @@ public record ReplicaStatus(
     int leader,
     boolean trusted,
     boolean fetching,
+    boolean forcing,
     Membership members,
     long baseIndex,
     long commitIndex,
     long durableIndex,
     long lastIndex,
+    long lastTerm,
     long forgotten,
     long applied,
     long stored) {}

@@ -23,7 +23,8 @@ final class Standing {
   private final long incarnation;
   private long term;
   private boolean trusted;
-  private boolean vouchedFor;
+  private boolean listed;
+  private boolean forced;
 
   Standing(Context context) {
     node = context.self().node();
@@ -52,7 +53,16 @@ final class Standing {
   }
 
   Witness witness() {
-    return new Witness(node, incarnation, trusted);
+    return new Witness(node, incarnation, trusted, listed);
+  }
+
+  /** Whether it may be a former member on an old disk, so that no quorum may include it. */
+  boolean isUnlisted() {
+    return !trusted && !listed;
+  }
+
+  void becomeListed() {
+    listed = true;
   }
 
   /** Whoever makes a promise in the new term must sync first. */
@@ -69,14 +79,14 @@ final class Standing {
     }
   }
 
-  /** An operator accepts the loss of whatever this replica does not hold. */
-  void vouch(Context context) {
-    vouchedFor = true;
-    becomeTrusted(context);
+  /** An operator has accepted the loss of whatever this replica does not hold. */
+  void becomeForced() {
+    forced = true;
+    listed = true;
   }
 
-  boolean isVouchedFor() {
-    return vouchedFor;
+  boolean isForced() {
+    return forced;
   }
 
   void send(int peer, Raft.Message message, Context context) {

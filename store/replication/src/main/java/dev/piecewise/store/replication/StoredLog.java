@@ -107,6 +107,7 @@ final class StoredLog {
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
             new Disk.Delete(BASE),
+            new Disk.Delete(ForcedRestart.TARGET),
             new Disk.Put(FLOOR, furthest())));
   }
 

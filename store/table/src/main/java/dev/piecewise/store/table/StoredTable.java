@@ -111,7 +111,9 @@ public final class StoredTable {
     position = 0;
   }
 
-  /** Every range has been replaced with one from {@code copied} or later. */
+  /**
+   * Every range has been replaced with one from {@code copied} or later, or the log has skipped.
+   */
   void skipTo(long copied, Disk disk) {
     Require.that(copied >= position, "the position never goes back");
     disk.put(POSITION_KEY, copied);

@@ -25,7 +25,9 @@ public final class TableReplica implements Machine<Object> {
   /** What an operator may want to know. */
   public record Status(long applied, long saved, boolean leading, boolean copying) {}
 
-  /** Reminds that the table is durable after a copy, so the log may rely on its position. */
+  /**
+   * Reminds that the table is durable after a copy or a skip, so the log may rely on its position.
+   */
   record ReadyToOpen() {}
 
   /** Reminds that a retired replica's rows are durably gone. */
@@ -117,6 +119,10 @@ public final class TableReplica implements Machine<Object> {
       case Log.Confirmed confirmed -> reign.confirmed(confirmed, table, context);
       case Log.MembersChanged changed -> reign.membersChanged(changed.members(), context);
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
+      case Log.SkipTo(long position) -> {
+        table.skipTo(position, context.disk());
+        context.disk().sync(new ReadyToOpen());
+      }
       case Log.Fetch(int source, long atLeast) -> {
         Require.ofSender(reign == null, "a leader has nothing to fetch");
         copy = new Copy(settings, source, Math.max(atLeast, table.position()));

@@ -16,7 +16,8 @@ import java.util.List;
  * anything. Requests that name a reign which is over are dropped.
  *
  * <p>The log stays available while a majority of its members is up and has caught up since it last
- * started, or while all are up. It stays correct while at most one member's disk is damaged.
+ * started, or while all are up and {@link Listed}. It stays correct while at most one member's disk
+ * is damaged.
  */
 public final class Log {
   public static final Interface<Request> REPLICA = Interface.of("log", Request.class);
@@ -47,7 +48,8 @@ public final class Log {
 
   /**
    * Asks for the commands after {@code applied}, a position that the client holds durably. It is
-   * sent once at each start and once for each {@link Fetch}; until then the replica says nothing.
+   * sent once at each start and once for each {@link Fetch} or {@link SkipTo}; until then the
+   * replica says nothing.
    */
   public record Open(long applied) implements Request {}
 
@@ -94,11 +96,32 @@ public final class Log {
   }
 
   /**
+   * From the owner, at most once after each start: a topology that is no older than this start
+   * lists the replica. Until then it may be a former member on an old disk, whose fellows are the
+   * same, so it counts towards no quorum unless a leader has brought it up to date.
+   */
+  public record Listed() implements Request {}
+
+  /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
    * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
    * left on a local link when the name is used again.
    */
   public record Retire() implements Request {}
+
+  /**
+   * From an operator, when the log has lost its quorum for good: start it anew from what this
+   * replica holds, with these members, who must all be running. Whatever it lacks is lost, so none
+   * of the log's promises spans this request. It is ignored unless the replica has no leader, and
+   * has every command up to the end of its log.
+   *
+   * @param highest the highest term, index or position that any of the members has reported
+   */
+  public record ForceRestart(List<Integer> members, long highest) implements Request {
+    public ForceRestart {
+      members = List.copyOf(members);
+    }
+  }
 
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
@@ -137,6 +160,12 @@ public final class Log {
    * must be able to give up: it opens where it was, and is told again whom to ask.
    */
   public record Fetch(int from, long atLeast) implements Notice {}
+
+  /**
+   * After a {@link ForceRestart}: the client's state now stands at this much higher position. It
+   * saves that, and answers with one {@link Open}.
+   */
+  public record SkipTo(long position) implements Notice {}
 
   /** The replica's last notice, which may come at any time. Answered by {@link Closed}. */
   public record Closing() implements Notice {}

@@ -42,6 +42,16 @@ public sealed interface Change {
   record Remove(int node) implements Change {}
 
   /**
+   * Removes nodes that are lost for good, whatever they hold. A shard that has no other node is
+   * given new ones, where it stays without a leader until an operator forces one.
+   */
+  record DeclareLost(List<Integer> nodes) implements Change {
+    public DeclareLost {
+      nodes = List.copyOf(nodes);
+    }
+  }
+
+  /**
    * Gives a new node its id. A node that is known by its peer address keeps the one it has, unless
    * it has been removed.
    */

@@ -129,6 +129,30 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
         overlay(groups, later.groups, Group::id));
   }
 
+  /**
+   * A hash of a whole chart. Two charts with one epoch differ in it if their histories have
+   * diverged, or if one was put together from parts with a gap between them.
+   */
+  public long fingerprint() {
+    long hash = epoch;
+    for (Member member : members) {
+      hash = mix(mix(hash, member.id()), member.epoch());
+    }
+    for (Group group : groups) {
+      hash = mix(mix(mix(hash, group.id()), group.epoch()), group.hosts().hashCode());
+    }
+    return hash;
+  }
+
+  private static long mix(long hash, long value) {
+    return Long.rotateLeft((hash + value + 1) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  /** Whether this whole chart can have come from an earlier one by the changes that it shows. */
+  public boolean descendsFrom(Chart earlier) {
+    return earlier.with(since(earlier.epoch)).fingerprint() == fingerprint();
+  }
+
   private static <T> List<T> overlay(List<T> old, List<T> news, Function<T, Integer> id) {
     var byId = new TreeMap<Integer, T>();
     old.forEach(entry -> byId.put(id.apply(entry), entry));

@@ -25,6 +25,9 @@ public final class Tenancy {
     }
   }
 
+  /** A topology that is no older than the node's start lists this replica. Sent once. */
+  public record Listed() implements Notice {}
+
   /** Where the shards are now. */
   public record Routes(ShardMap map) implements Notice {}
 

@@ -41,7 +41,7 @@ public final class Replicas {
   public static Piece real(
       String name, List<Integer> members, List<Integer> spares, ReplicationSettings settings) {
     Piece piece =
-        Piece.real("replication").bind(_ -> new Replica(settings), Log.REPLICA, Raft.PEER);
+        Piece.real("replication").bind(_ -> Replica.withoutOwner(settings), Log.REPLICA, Raft.PEER);
     for (int node : members) {
       if (!spares.contains(node)) {
         piece = piece.startOn(Log.REPLICA.at(node, name), Replication.foundingRows(members));

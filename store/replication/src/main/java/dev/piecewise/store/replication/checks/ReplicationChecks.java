@@ -18,7 +18,7 @@ public final class ReplicationChecks implements Suite {
             ExhaustiveChecks.all(),
             DamageChecks.all(),
             RetirementChecks.all(),
-            List.of(Vouching.check()))
+            ForcedRestartChecks.all())
         .flatMap(List::stream)
         .toList();
   }

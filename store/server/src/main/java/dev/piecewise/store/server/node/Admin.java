@@ -64,6 +64,8 @@ final class Admin {
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
       case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
+      case String it when it.equals("RECOVER") ->
+          inJson(() -> new RecoveryAdmin(node).answer(words.subList(1, words.size())));
       default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
     };
   }

@@ -69,6 +69,9 @@ final class Petitions implements Machine<Placement.Answer> {
               Address.parse(arguments.get(0)), Address.parse(arguments.get(1)), false, true);
       return new Change.Join(member.addresses(), Boolean.parseBoolean(arguments.get(2)));
     }
+    if (name.equals("LOST")) {
+      return new Change.DeclareLost(arguments.stream().map(Integer::valueOf).distinct().toList());
+    }
     ClusterConfig.require(arguments.size() <= 16, "a change has a few arguments");
     int subject = Integer.parseInt(arguments.getFirst());
     List<Integer> rest = arguments.stream().skip(1).map(Integer::valueOf).toList();

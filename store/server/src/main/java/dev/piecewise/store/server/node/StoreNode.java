@@ -43,7 +43,6 @@ public final class StoreNode implements AutoCloseable {
   private final Node node;
   private Admin admin;
   private FrontDoor door;
-  private Thread voucher;
 
   private StoreNode(ClusterConfig config, int id, Path folder, UnaryOperator<NodeSettings> more) {
     this.config = config;
@@ -153,12 +152,6 @@ public final class StoreNode implements AutoCloseable {
         failure);
   }
 
-  /** Begins to {@linkplain Voucher vouch} for this node's disk. */
-  public StoreNode acceptRisk() {
-    voucher = Thread.ofVirtual().start(new Voucher(node));
-    return this;
-  }
-
   void noteWork() throws IOException {
     Rehearsal.noteWork(folder, node.marks().getOrDefault("coordinated", 0L));
   }
@@ -174,9 +167,6 @@ public final class StoreNode implements AutoCloseable {
 
   @Override
   public void close() {
-    if (voucher != null) {
-      voucher.interrupt();
-    }
     if (door != null) {
       door.close();
     }

@@ -10,6 +10,7 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.Shelf;
 import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,6 +140,8 @@ public final class LogModel implements SharedModel<Log.Request> {
           involved.addAll(founders);
         }
       }
+      case Log.Listed() -> {}
+      case Log.ForceRestart _ -> throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire() -> replica.retiring = true;
       case Log.Closed() -> {
         Require.ofSender(replica.closing, "Closed answers Closing");

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.placement.model;
 
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
@@ -61,6 +62,7 @@ final class Estate {
       case Change.Drain(int node) -> foregoneRole(node, Role.DRAINED);
       case Change.Undrain(int node) -> foregoneRole(node, Role.HOLDER);
       case Change.Remove(int node) -> foregoneRemoval(node);
+      case Change.DeclareLost _ -> throw new UnexpectedInput("no promise spans a forced recovery");
       case Change.Unpin _, Change.Join _ -> Optional.empty();
     };
   }

@@ -126,7 +126,8 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                   ? new Outcome.Refused(Reason.NOT_DRAINED, node)
                   : estate.assign(node, Member.Role.REMOVED);
       case Change.Join join -> request.outcome = estate.admit(join);
-      case Change.Move _, Change.Unpin _ -> request.outcome = new Outcome.Done();
+      case Change.Move _, Change.Unpin _, Change.DeclareLost _ ->
+          request.outcome = new Outcome.Done();
     }
   }
 
@@ -149,7 +150,8 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
         yield excuses;
       }
       case Change.Drain _ -> List.of(tooFew);
-      case Change.Unpin _, Change.Undrain _, Change.Remove _, Change.Join _ -> List.of();
+      case Change.Unpin _, Change.Undrain _, Change.Remove _, Change.DeclareLost _, Change.Join _ ->
+          List.of();
     };
   }
 

@@ -1,0 +1,172 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.audit.wire.Client;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.Layout;
+import dev.piecewise.store.server.node.RecoveryState;
+import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Gives every group a leader again: first the directory, which then removes the lost nodes, and
+ * then the shards. Each round looks at all survivors and takes the next step that is due, so a
+ * recovery that was interrupted can simply be run again.
+ */
+final class ForcedRecovery {
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** A group is forced only once it has had this long to elect a leader by itself. */
+  private static final Duration FAIR_TRY = Duration.ofSeconds(5);
+
+  /** What a forced group has given up. */
+  enum Loss {
+    /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
+    NONE_EXPECTED,
+    LATEST_WRITES,
+    EVERYTHING
+  }
+
+  /** A group whose log was restarted from the replica on node {@code from}. */
+  record Forced(int group, int from, List<Integer> members, Loss loss) {}
+
+  private final Survey cluster;
+  private final List<Integer> lost;
+  private final Instant deadline;
+  private final Consumer<Forced> onForced;
+  private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
+  private final Map<Integer, RecoveryState> states = new TreeMap<>();
+
+  /** The latest epoch that any node showed in the round before. */
+  private long epochSeen = Long.MAX_VALUE;
+
+  /** The survivors are the nodes that answered the survey. */
+  ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Consumer<Forced> onForced) {
+    this.cluster = cluster;
+    this.lost = lost;
+    this.deadline = deadline;
+    this.onForced = onForced;
+  }
+
+  void run() throws InterruptedException {
+    for (var awaited = round(); awaited.isPresent(); awaited = round()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.INCONCLUSIVE,
+            "the time ran out while waiting for " + awaited.get() + ". Run recover again.");
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Returns what it is waiting for, or nothing once every group has a leader. */
+  private Optional<String> round() throws InterruptedException {
+    for (int node : cluster.reports().keySet()) {
+      states.put(node, ask(node, List.of("LOST"), lost));
+    }
+    RecoveryState newest =
+        states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+    long needed = Math.min(epochSeen, newest.epoch());
+    epochSeen = newest.epoch();
+    if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
+      return Optional.of("the nodes to agree on the topology");
+    }
+    List<SurvivingReplicas> leaderless =
+        newest.groups().stream().map(this::survivorsOf).filter(it -> !it.isServing()).toList();
+    trackElections(leaderless);
+    if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == Group.DIRECTORY) {
+      recoverDirectory(leaderless.getFirst(), newest);
+      return Optional.of("the directory to elect a leader");
+    }
+    if (!newest.removed().containsAll(lost)) {
+      var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
+      Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
+      return Optional.of("the lost nodes to be removed");
+    }
+    leaderless.forEach(this::forceIfDue);
+    return leaderless.isEmpty()
+        ? Optional.empty()
+        : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  private SurvivingReplicas survivorsOf(GroupHosts group) {
+    return new SurvivingReplicas(
+        group,
+        group.hosts().stream()
+            .filter(states::containsKey)
+            .flatMap(node -> states.get(node).replicas().stream())
+            .filter(log -> log.group() == group.group())
+            .toList());
+  }
+
+  private void trackElections(List<SurvivingReplicas> leaderless) {
+    List<Integer> stuck =
+        leaderless.stream()
+            .filter(group -> !group.mayRecoverByItself())
+            .map(group -> group.group().group())
+            .toList();
+    leaderlessSince.keySet().retainAll(stuck);
+    stuck.forEach(group -> leaderlessSince.putIfAbsent(group, Instant.now()));
+  }
+
+  /** The directory gives a shard with no survivor new nodes, but cannot do that for itself. */
+  private void recoverDirectory(SurvivingReplicas directory, RecoveryState newest) {
+    if (!lost.containsAll(directory.group().hosts())) {
+      forceIfDue(directory);
+    } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
+      List<Integer> members =
+          newest.holders().stream().filter(states::containsKey).limit(Layout.REPLICAS).toList();
+      if (members.isEmpty()) {
+        throw new Exit(Exit.FAILED, "no surviving node may hold the directory.");
+      }
+      ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
+    }
+  }
+
+  private void forceIfDue(SurvivingReplicas survivors) {
+    int group = survivors.group().group();
+    Instant since = leaderlessSince.get(group);
+    boolean allSeen =
+        survivors.group().hosts().stream()
+            .allMatch(node -> !states.containsKey(node) || survivors.nodes().contains(node));
+    if (since == null || Instant.now().isBefore(since.plus(FAIR_TRY)) || !allSeen) {
+      return;
+    }
+    Optional<ReplicaLog> best = survivors.best();
+    if (best.isPresent()) {
+      int from = best.get().node();
+      onForced.accept(new Forced(group, from, survivors.nodes(), survivors.loss()));
+      ask(from, List.of("FORCE", group, survivors.highestNumber()), survivors.nodes());
+      leaderlessSince.remove(group);
+    }
+  }
+
+  private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
+    var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
+    Stream.concat(step.stream(), nodes.stream()).forEach(word -> command.add(word.toString()));
+    try (var client = new Client(cluster.config().node(node).client().resolve(), SILENCE)) {
+      Reply reply = client.call(command);
+      if (reply instanceof Reply.Bulk(String json)) {
+        return Json.read(json, RecoveryState.class);
+      }
+      throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
+    } catch (IOException _) {
+      throw new Exit(Exit.FAILED, "node " + node + " has stopped answering. Run recover again.");
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.server.node.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description = {
+      "Brings a cluster back after machines or disks are lost for good. Confirmed writes may be"
+          + " lost, so first start every node that can be started, on an empty folder if need be.",
+      "It removes the lost nodes, restarts each shard that cannot elect a leader from its best"
+          + " surviving replica, and lists each transaction whose outcome it had to guess."
+    })
+public final class RecoverCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--lost",
+      paramLabel = "A,B",
+      split = ",",
+      description = "The nodes that will never run again. Make sure that they are switched off.")
+  private List<Integer> lost = List.of();
+
+  @Option(names = "--accept-data-loss", description = "Without this, nothing is changed.")
+  private boolean accepted;
+
+  @Mixin private TargetOptions target;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "1h",
+      description = "Stops waiting, with exit code 3. It may then be run again. Default: 1h.")
+  private Duration timeout;
+
+  @Option(names = "--json", description = "Prints what was done as one JSON document.")
+  private boolean json;
+
+  private record Report(List<Integer> removed, List<ForcedRecovery.Forced> forced) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Survey cluster = Survey.of(target.config());
+    requireAccountedFor(cluster);
+    if (!accepted) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "recover may lose confirmed writes, and removes the lost nodes for good. Nothing has"
+              + " changed: read status, and then add --accept-data-loss.");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter progress = json ? spec.commandLine().getErr() : out;
+    var forced = new ArrayList<ForcedRecovery.Forced>();
+    new ForcedRecovery(
+            cluster,
+            lost,
+            Instant.now().plus(timeout),
+            group -> {
+              forced.add(group);
+              progress.println(describe(group));
+              progress.flush();
+            })
+        .run();
+    Optional<LocalCluster> local = target.local();
+    for (int node : lost) {
+      if (local.isPresent()) {
+        local.get().recordRemoval(node);
+      }
+      progress.printf("Node %d is removed.%n", node);
+    }
+    out.println(json ? Json.write(new Report(lost, forced)) : "Every shard has a leader.");
+    return Exit.HELD;
+  }
+
+  /** A node that is merely away may have the only copy of a write, or of the latest topology. */
+  private void requireAccountedFor(Survey cluster) {
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
+    }
+    for (int node : lost) {
+      Exit.onBadInput(() -> cluster.config().node(node));
+      if (cluster.reports().containsKey(node)) {
+        throw new Exit(Exit.BAD_INPUT, "node " + node + " answers, so it is not lost.");
+      }
+    }
+    List<Integer> away =
+        cluster.config().ids().stream()
+            .filter(node -> !cluster.config().node(node).coordinatorOnly())
+            .filter(node -> !cluster.reports().containsKey(node) && !lost.contains(node))
+            .toList();
+    if (!away.isEmpty()) {
+      throw new Exit(
+          Exit.BAD_INPUT, "nodes " + away + " do not answer: start them, or name them in --lost.");
+    }
+  }
+
+  private static String describe(ForcedRecovery.Forced forced) {
+    return "%s restarts from node %d, on nodes %s: %s."
+        .formatted(
+            forced.group() == Group.DIRECTORY ? "The directory" : "Shard " + forced.group(),
+            forced.from(),
+            forced.members(),
+            switch (forced.loss()) {
+              case NONE_EXPECTED -> "nothing is lost, unless a surviving folder is an old copy";
+              case LATEST_WRITES -> "its latest writes may be lost";
+              case EVERYTHING -> "no replica survived, so it is EMPTY";
+            });
+  }
+}

@@ -1,0 +1,67 @@
+package dev.piecewise.cli.cluster;
+
+import static dev.piecewise.cli.cluster.PlacementTest.insist;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.cluster.Status.Life;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that a shard has left come back on folders from when they held it. */
+class FormerReplicasTest {
+  private static final List<Integer> FORMER = List.of(0, 1, 2);
+
+  @TempDir Path dir;
+  @TempDir Path backups;
+
+  @Test
+  void theyDoNotServeTheShardEvenWhileItsRealNodesAreDown() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
+      set(cluster, "old");
+      cluster.killAll();
+      for (int node : FORMER) {
+        DurabilityTest.copy(cluster.data(node), backups.resolve("node-" + node));
+      }
+      cluster.run("up").succeeds();
+      cluster.run("move", 0, "--to", "3,4,5").succeeds();
+      cluster.run("move", "directory", "--to", "3,4,5").succeeds();
+      cluster.awaitHealthy();
+      set(cluster, "new");
+
+      cluster.killAll();
+      for (int node : FORMER) {
+        Folders.erase(cluster.data(node));
+        DurabilityTest.copy(backups.resolve("node-" + node), cluster.data(node));
+        cluster.start(node);
+      }
+      try (var client = cluster.connect(0)) {
+        for (var end = Instant.now().plusSeconds(6); Instant.now().isBefore(end); ) {
+          assertThat(client.call("GET", "k")).matches(Reply::asksAgain);
+          assertThat(client.call("TXN", "t", "IFEQ", "k", "old", "SET", "j", "1"))
+              .matches(Reply::asksAgain);
+        }
+      }
+      assertThat(cluster.status().nodes().subList(0, 3))
+          .allMatch(node -> node.state() == Life.RECOVERING);
+      assertThat(cluster.marks("elected", 0, 1, 2)).isZero();
+
+      List.of(3, 4, 5).forEach(cluster::start);
+      cluster.awaitHealthy();
+      try (var client = cluster.connect(0)) {
+        assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+        assertThat(insist(client, "EXISTS", "j")).isEqualTo(new Reply.Numeral(0));
+      }
+    }
+  }
+
+  private static void set(TestCluster cluster, String value) throws Exception {
+    try (var client = cluster.connect(3)) {
+      assertThat(insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+}

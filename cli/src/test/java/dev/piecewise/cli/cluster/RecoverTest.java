@@ -1,0 +1,174 @@
+package dev.piecewise.cli.cluster;
+
+import static dev.piecewise.cli.cluster.PlacementTest.assertAllRead;
+import static dev.piecewise.cli.cluster.PlacementTest.insist;
+import static dev.piecewise.cli.cluster.PlacementTest.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.cli.cluster.Status.Health;
+import dev.piecewise.cli.cluster.Status.Life;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** One command brings a cluster back after machines or disks are lost, on real processes. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoverTest {
+  private static final String[] STILL = {"--no-balance", "--repair-after=3600"};
+
+  @TempDir Path dir;
+  @TempDir Path backups;
+
+  @Test
+  void oneMachineIsLostAndAnotherHasRestarted() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2)) {
+      write(cluster, 0);
+      cluster.kill(2);
+      cluster.kill(1);
+      cluster.start(1);
+      try (var client = cluster.connect(0)) {
+        assertThat(client.call("GET", "key0")).matches(Reply::asksAgain);
+      }
+      assertThat(cluster.status().nodes().get(1).state()).isEqualTo(Life.RECOVERING);
+
+      cluster.run("recover", "--lost", 2).isRefused("--accept-data-loss");
+      cluster.run("recover", "--lost", "1,2", "--accept-data-loss").isRefused("node 1 answers");
+      assertThat(cluster.status().count(Health.UNAVAILABLE)).isEqualTo(2);
+      assertThat(recover(cluster, "--lost", 2).out()).contains("nothing is lost");
+      assertAllRead(cluster, 0);
+      assertThat(recover(cluster, "--lost", 2, "--json").json().get("forced")).isEmpty();
+
+      cluster.run("start", 2).isRefused("removed");
+      cluster.run("add", 1).succeeds();
+      cluster.await("both are repaired", it -> it.heldBy(3) == 2 && it.allHealthy());
+    }
+  }
+
+  @Test
+  void aDirectoryThatHasLostItsLastChangesLearnsThemFromTheHosts() throws Exception {
+    try (var cluster = TestCluster.start(dir, 5, 1, STILL)) {
+      write(cluster, 0);
+      cluster.kill(2);
+      cluster.run("move", 0, "--to", "3,4,0").succeeds();
+      for (int node : List.of(0, 1)) {
+        cluster.kill(node);
+        Folders.erase(cluster.data(node));
+      }
+      List.of(0, 1, 2).forEach(cluster::start);
+      recover(cluster);
+
+      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
+      assertAllRead(cluster, 3);
+    }
+  }
+
+  @Test
+  void nothingIsForcedWhileNodesThatMayKnowBetterAreAway() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL)) {
+      write(cluster, 0);
+      cluster.kill(2);
+      cluster.run("move", 0, "--to", "3,4,5").succeeds();
+      List.of(0, 1, 3, 4, 5).forEach(cluster::kill);
+      for (int node : List.of(0, 1)) {
+        Folders.erase(cluster.data(node));
+        cluster.start(node);
+      }
+      cluster.start(2);
+      cluster.run("recover", "--accept-data-loss").isRefused("nodes [3, 4, 5] do not answer");
+
+      // Pinning the shard to its old nodes would give an epoch a second meaning.
+      assertThat(cluster.run("move", 0, "--to", "0,1,2", "--timeout", "8s").exitCode())
+          .isEqualTo(3);
+      List.of(3, 4, 5).forEach(cluster::start);
+      recover(cluster);
+      cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
+      assertAllRead(cluster, 2);
+    }
+  }
+
+  @Test
+  void aFolderFromTheAbandonedHistoryIsReplacedAndLosesNoLaterWrite() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=20")) {
+      cluster.kill(2);
+      try (var client = cluster.connect(0)) {
+        for (int key = 0; key < 100; key++) {
+          insist(client, "SET", "abandoned" + key, "1");
+        }
+      }
+      cluster.killAll();
+      DurabilityTest.copy(cluster.data(0), backups.resolve("node-0"));
+      Folders.erase(cluster.data(0));
+      Folders.erase(cluster.data(1));
+      List.of(0, 1, 2).forEach(cluster::start);
+      assertThat(recover(cluster).out()).contains("latest writes may be lost");
+      write(cluster, 2);
+      cluster.awaitHealthy();
+
+      cluster.kill(0);
+      Folders.erase(cluster.data(0));
+      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      cluster.start(0);
+      awaitLeader(cluster, 0);
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  @Test
+  void tablesThatOutliveTheirLogsAreKeptAndSoAreLaterWrites() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=1")) {
+      cluster.kill(2);
+      try (var client = cluster.connect(0)) {
+        for (int key = 0; key < 100; key++) {
+          insist(client, "SET", "key" + key, "earlier");
+        }
+      }
+      cluster.killAll();
+      Folders.erase(cluster.data(0).resolve("log"));
+      Folders.erase(cluster.data(1).resolve("log"));
+      List.of(0, 1, 2).forEach(cluster::start);
+      assertThat(recover(cluster).out()).containsPattern("Shard 0 restarts from node [01],");
+      write(cluster, 2);
+      awaitLeader(cluster, 0);
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  @Test
+  void theDirectoryAndAShardLoseEveryReplica() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,2,1").succeeds();
+      try (var client = cluster.connect(3)) {
+        insist(client, "MSET", "b", "on shard 0", "a", "on shard 1");
+      }
+      cluster.awaitHealthy();
+      List.of(0, 1, 2).forEach(cluster::kill);
+
+      assertThat(recover(cluster, "--lost", "0,1,2").out()).containsPattern("Shard 0 .* EMPTY");
+      cluster.await("both are repaired", it -> it.heldBy(5) == 2 && it.allHealthy());
+      try (var client = cluster.connect(4)) {
+        assertThat(insist(client, "EXISTS", "b")).isEqualTo(new Reply.Numeral(0));
+        assertThat(insist(client, "EXISTS", "a")).isEqualTo(new Reply.Numeral(1));
+        assertThat(insist(client, "DEL", "a", "b")).isEqualTo(new Reply.Numeral(1));
+      }
+      write(cluster, 4);
+      assertAllRead(cluster, 5);
+    }
+  }
+
+  private static void awaitLeader(TestCluster cluster, Integer node) {
+    cluster.await(
+        "node " + node + " leads",
+        status -> status.allHealthy() && node.equals(status.shards().getFirst().leader()));
+  }
+
+  private static Verb recover(TestCluster cluster, Object... flags) {
+    return cluster.run("recover", "--accept-data-loss", "--timeout", "90s", flags).succeeds();
+  }
+}

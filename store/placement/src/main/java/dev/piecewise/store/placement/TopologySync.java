@@ -1,0 +1,65 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Shows without the directory that a restarted node's topology is recent, by fetching that of every
+ * node which may hold replicas. The directory cannot do this for its own replicas.
+ *
+ * <p>One node may stay silent. Former replicas can form a quorum only if their group has since
+ * gained two other nodes, not counting one whose disk is damaged, and one of those two answers.
+ */
+final class TopologySync {
+  private final Chart seed;
+
+  /** Those whose topology this start has seen, and those that an operator has declared lost. */
+  private final TreeSet<Integer> done = new TreeSet<>();
+
+  /** Those that were asked back since the last tick. */
+  private final TreeSet<Integer> askedBack = new TreeSet<>();
+
+  /** The seed may name nodes that joined after the stored topology was written. */
+  TopologySync(Chart seed, int self) {
+    this.seed = seed;
+    done.add(self);
+  }
+
+  void askAll(Chart chart, Context context) {
+    askedBack.clear();
+    awaited(chart).forEach(node -> ask(node, chart, context));
+  }
+
+  /** A node that asks has probably just started, and so missed the question. */
+  void askBack(int node, Chart chart, Context context) {
+    if (!done.contains(node) && askedBack.add(node)) {
+      ask(node, chart, context);
+    }
+  }
+
+  static void ask(int node, Chart chart, Context context) {
+    var query = new Post.Query(context.self().node(), chart.epoch(), context.incarnation());
+    context.send(Post.HOST.at(node), query);
+  }
+
+  void stopWaitingFor(int node) {
+    done.add(node);
+  }
+
+  boolean isComplete(Chart chart) {
+    return !chart.equals(Chart.NONE) && awaited(chart).size() <= 1;
+  }
+
+  List<Integer> awaited(Chart chart) {
+    return Stream.concat(
+            chart.members().stream(), seed.members().stream().skip(chart.members().size()))
+        .filter(node -> node.role() == Member.Role.HOLDER || node.role() == Member.Role.DRAINED)
+        .map(Member::id)
+        .filter(node -> !done.contains(node))
+        .toList();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Entry.Mark;
+import java.util.List;
+
+/**
+ * Unsafe recovery: starts a log anew from one replica, after its quorum was lost.
+ *
+ * <p>Other disks may hold commands, in a log or only in a client's table, that this replica never
+ * had and that are now given up. Nothing on those disks says which. So the new log begins with a
+ * snapshot whose term, index and position are far above any that the old one reached. Every other
+ * disk, even one that is restored much later, is then merely behind, and is replaced by a snapshot.
+ */
+final class ForcedRestart {
+  static final Bytes TARGET = Bytes.of("forced restart");
+
+  /** More terms or entries than any disk can be ahead by: thirty years at a thousand a second. */
+  private static final long GAP = 1L << 40;
+
+  private final Standing self;
+  private final StoredLog log;
+  private final Delivery client;
+
+  /** The base of the new log. */
+  private final Mark target;
+
+  /** The client must not skip until a crash would resume this restart. */
+  private boolean durable;
+
+  private ForcedRestart(Standing self, StoredLog log, Delivery client, Mark target) {
+    this.self = self;
+    this.log = log;
+    this.client = client;
+    this.target = target;
+  }
+
+  static ForcedRestart begin(
+      Log.ForceRestart request, Standing self, StoredLog log, Delivery client, Context context) {
+    Require.ofSender(request.members().contains(self.node()), "a forced replica is a member");
+    long own = Math.max(self.term(), Math.max(log.lastIndex(), client.applied()));
+    long start = Math.max(own, request.highest()) + GAP;
+    var target = new Mark(start, start, start, Membership.of(request.members()));
+    self.enter(target.term(), context);
+    context.disk().put(TARGET, target);
+    context.disk().sync(Reminder.Plain.RESTART_SYNCED);
+    return new ForcedRestart(self, log, client, target);
+  }
+
+  /** The restart that a crash interrupted, or null. */
+  static ForcedRestart resume(Standing self, StoredLog log, Delivery client, Disk disk) {
+    if (!(disk.get(TARGET) instanceof Mark target)) {
+      return null;
+    }
+    var restart = new ForcedRestart(self, log, client, target);
+    restart.onSynced();
+    return restart;
+  }
+
+  void onSynced() {
+    durable = true;
+  }
+
+  /** Returns whether the restart is over, so that the replica may seek a leader. */
+  boolean advance(Context context) {
+    if (!durable) {
+      return false;
+    }
+    if (client.hasGap()) {
+      context.mark("forced restart given up");
+    } else if (client.hasSaved(target.position())) {
+      log.restartFrom(target, context.disk());
+      self.becomeForced();
+      context.mark("forced restart");
+    } else {
+      skipOnceAllIsApplied(context);
+      return false;
+    }
+    context.disk().write(List.of(new Disk.Delete(TARGET)));
+    return true;
+  }
+
+  /** An entry that may never have committed is kept, since it may also have been acknowledged. */
+  private void skipOnceAllIsApplied(Context context) {
+    log.commitUpTo(log.lastIndex());
+    client.applyCommitted(context);
+    if (client.isWhole() && client.applied() >= log.positionAt(log.lastIndex())) {
+      client.skipTo(target.position(), context);
+    }
+  }
+}

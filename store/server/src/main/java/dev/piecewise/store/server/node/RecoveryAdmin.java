@@ -1,0 +1,118 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.runtime.Node;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the steps of {@code recover} on one node. Each is answered with its {@link
+ * RecoveryState}, and the machines ignore one that does not fit their state.
+ *
+ * <pre>
+ * PIECEWISE RECOVER STATE
+ * PIECEWISE RECOVER LOST node…
+ * PIECEWISE RECOVER DIRECTORY epoch node…
+ * PIECEWISE RECOVER FORCE group highest node…
+ * </pre>
+ */
+record RecoveryAdmin(Node node) {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryAdmin.class);
+
+  /** A forced restart adds to this number, and must not overflow. */
+  private static final long HIGHEST = 1L << 62;
+
+  /**
+   * Blocks until the node's machines have answered.
+   *
+   * @throws IllegalArgumentException if the words name no step
+   */
+  RecoveryState answer(List<String> words) {
+    String step = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
+    if (step.equals("LOST")) {
+      node.send(Post.HOST.at(node.id()), new Post.NodesLost(nodesFrom(1, words)));
+    } else if (step.equals("DIRECTORY") && words.size() > 2) {
+      var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), nodesFrom(2, words));
+      LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
+      node.send(Post.HOST.at(node.id()), order);
+    } else if (step.equals("FORCE") && words.size() > 3) {
+      force(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), nodesFrom(3, words));
+    } else {
+      ClusterConfig.require(step.equals("STATE"), "RECOVER takes STATE, LOST, DIRECTORY or FORCE");
+    }
+    return state();
+  }
+
+  private void force(int group, long highest, List<Integer> members) {
+    ClusterConfig.require(members.contains(node.id()), "this node must be among the members");
+    ClusterConfig.require(highest < HIGHEST, "that position is out of range");
+    String name = Group.nameOf(group);
+    LOG.warn("An operator restarts the log of group {} from this node, with {}.", name, members);
+    node.send(Log.REPLICA.at(node.id(), name), new Log.ForceRestart(members, highest));
+  }
+
+  private static List<Integer> nodesFrom(int first, List<String> words) {
+    List<Integer> nodes = words.stream().skip(first).map(Integer::valueOf).distinct().toList();
+    ClusterConfig.require(nodes.stream().allMatch(id -> id >= 0), "a node's id is not negative");
+    return nodes;
+  }
+
+  private RecoveryState state() {
+    Host.Status host = node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
+    Chart chart = host.chart();
+    return new RecoveryState(
+        chart.epoch(),
+        host.informed(),
+        nodesWith(Member.Role.REMOVED, chart),
+        nodesWith(Member.Role.HOLDER, chart),
+        chart.groups().stream()
+            .filter(RecoveryAdmin::needsLeader)
+            .map(group -> new RecoveryState.GroupHosts(group.id(), group.members(), group.hosts()))
+            .toList(),
+        host.groups().stream().flatMap(group -> logOf(group).stream()).toList());
+  }
+
+  /** The directory drops a child that is still being founded if one of its nodes is lost. */
+  private static boolean needsLeader(Group group) {
+    return !group.members().isEmpty() && !(group.task().orElse(null) instanceof Group.Founding);
+  }
+
+  private static List<Integer> nodesWith(Member.Role role, Chart chart) {
+    return chart.members().stream().filter(it -> it.role() == role).map(Member::id).toList();
+  }
+
+  /** Empty if the replica is just being created or retired. */
+  private Optional<RecoveryState.ReplicaLog> logOf(int group) {
+    return node.inspect(
+            Log.REPLICA.at(node.id(), Group.nameOf(group)), Replica.class, Replica::status)
+        .thenApply(status -> Optional.of(describe(group, status)))
+        .exceptionally(_ -> Optional.empty())
+        .join();
+  }
+
+  private static RecoveryState.ReplicaLog describe(int group, ReplicaStatus log) {
+    return new RecoveryState.ReplicaLog(
+        group,
+        log.node(),
+        log.term(),
+        log.elected(),
+        log.leading(),
+        log.trusted(),
+        !log.fetching(),
+        log.forcing(),
+        log.lastTerm(),
+        log.lastIndex(),
+        log.stored(),
+        log.applied());
+  }
+}

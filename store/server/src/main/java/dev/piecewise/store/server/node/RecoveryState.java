@@ -1,0 +1,49 @@
+package dev.piecewise.store.server.node;
+
+import java.util.List;
+
+/**
+ * What {@code recover} needs to know of one node, in reply to {@code PIECEWISE RECOVER}.
+ *
+ * @param epoch that of its topology, or -1 if it has none
+ * @param synced whether that topology is no older than its start
+ * @param removed the nodes that have left the cluster
+ * @param holders the nodes that may be given replicas
+ * @param groups those that must have a leader, the directory among them
+ */
+public record RecoveryState(
+    long epoch,
+    boolean synced,
+    List<Integer> removed,
+    List<Integer> holders,
+    List<GroupHosts> groups,
+    List<ReplicaLog> replicas) {
+
+  /**
+   * Where the topology puts one group.
+   *
+   * @param hosts the members, and the nodes that a move is bringing in
+   */
+  public record GroupHosts(int group, List<Integer> members, List<Integer> hosts) {}
+
+  /**
+   * How much one replica holds.
+   *
+   * @param whole whether its table and its log together have every command up to the log's end
+   * @param stored the position at the end of its log
+   * @param applied the position of its table
+   */
+  public record ReplicaLog(
+      int group,
+      int node,
+      long term,
+      boolean elected,
+      boolean leading,
+      boolean trusted,
+      boolean whole,
+      boolean forcing,
+      long lastTerm,
+      long lastIndex,
+      long stored,
+      long applied) {}
+}
