@@ -1,7 +1,5 @@
 package dev.piecewise.store.server.door;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.net.Transport;
@@ -11,10 +9,8 @@ import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.Line;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
@@ -23,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
 public final class FrontDoor implements AutoCloseable {
@@ -32,6 +29,10 @@ public final class FrontDoor implements AutoCloseable {
    */
   private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
+  /** How many connections beyond the limit are given a moment to ask for the node's status. */
+  private static final int MOST_OVERFLOWING = 64;
+
+  private final Semaphore overflowing = new Semaphore(MOST_OVERFLOWING);
   private final Node node;
   private final List<Ref<Store.Request>> coordinators;
   private final Clients clients;
@@ -93,9 +94,7 @@ public final class FrontDoor implements AutoCloseable {
   private void welcome(Channel client) {
     long id = clients.admit(client);
     if (id == 0) {
-      client
-          .writeAndFlush(Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", US_ASCII))
-          .addListener(ChannelFutureListener.CLOSE);
+      overflow(client);
       return;
     }
     Ref<Store.Request> coordinator = coordinatorFor(client, id);
@@ -119,6 +118,15 @@ public final class FrontDoor implements AutoCloseable {
     client
         .pipeline()
         .addLast(new ClientSocket(client, session, shared, input -> node.send(connection, input)));
+  }
+
+  private void overflow(Channel client) {
+    if (overflowing.tryAcquire()) {
+      client.closeFuture().addListener(_ -> overflowing.release());
+      client.pipeline().addLast(new OverflowConnection(shared.admin()));
+    } else {
+      OverflowConnection.refuse(client);
+    }
   }
 
   /** One on the socket's own thread if there is any, so that no request changes threads. */

@@ -159,6 +159,18 @@ class FrontDoorTest {
     assertThat(doorstep.connect().send("PING\r\n").lines(1)).containsExactly("+PONG");
   }
 
+  @Test
+  void aFullNodeStillAnswersAnOperatorButNoOtherClient() throws Exception {
+    client.send("PING\r\n").lines(1);
+    for (int count = 1; count < MAX_CLIENTS; count++) {
+      doorstep.connect().send("PING\r\n").lines(1);
+    }
+    assertThat(doorstep.connect().send("PIECEWISE x\r\nINCR a\r\n").lines(3))
+        .containsExactly("$1", "x", null);
+    assertThat(doorstep.connect().send("INCR a\r\n").lines(2))
+        .containsExactly("-ERR max number of clients reached", null);
+  }
+
   private static Thread flood(Client sender, String bytes) {
     return Thread.startVirtualThread(
         () -> {
