@@ -14,13 +14,17 @@ import dev.piecewise.runtime.disk.Scrubber;
 import dev.piecewise.runtime.disk.SharedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +39,7 @@ final class DataFolder implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
   private static final String LOG = "log";
   private static final String TABLE = "table";
+  private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
 
   private interface Opener {
     DiskStore open(Path store) throws IOException;
@@ -47,6 +52,7 @@ final class DataFolder implements AutoCloseable {
   private final Map<Storage, DiskStore> stores = new EnumMap<>(Storage.class);
   private FileChannel lock;
   private Scrubber scrubber;
+  private volatile DiskWatchdog watchdog;
   private volatile boolean verified;
   private boolean warned;
 
@@ -102,8 +108,30 @@ final class DataFolder implements AutoCloseable {
         .formatted(folder, damage.getMessage());
   }
 
-  void startScrubbing() {
+  void startMonitoring() {
     scrubber = new Scrubber(this::scrub, health::fail);
+    watchdog = new DiskWatchdog(this::probe, PROBE_PERIOD);
+  }
+
+  boolean isHung() {
+    return watchdog != null && watchdog.isHung();
+  }
+
+  /**
+   * Nothing reads the lock file's byte. The log's sync writes nothing unless the log has unsynced
+   * writes, but it waits behind one that is stuck.
+   */
+  private void probe() throws IOException, InterruptedException {
+    lock.write(ByteBuffer.allocate(1), 0);
+    lock.force(false);
+    DiskStore sharedLog = stores.get(Storage.SHARED_LOG);
+    if (sharedLog != null) {
+      var synced = new CountDownLatch(1);
+      sharedLog.sync(synced::countDown);
+      while (!synced.await(1, TimeUnit.SECONDS) && !health.hasEnded()) {
+        // A log that has failed or closed never answers.
+      }
+    }
   }
 
   /** Whether every checksum has been seen to hold since the start. */
@@ -179,6 +207,7 @@ final class DataFolder implements AutoCloseable {
   @Override
   public void close() {
     if (scrubber != null) {
+      watchdog.close();
       scrubber.close();
     }
     for (DiskStore store : stores.values()) {

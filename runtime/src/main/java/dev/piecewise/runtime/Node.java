@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
       throw new StartRefused(e.getMessage(), e);
     }
     directory.create(roots).forEach(Node::launch);
-    folder.startScrubbing();
+    folder.startMonitoring();
     arrivals.open(lanes.all(), this::isCongested);
   }
 
@@ -216,6 +216,11 @@ public final class Node implements AutoCloseable {
   /** Whether every checksum in the folder has been seen to hold since the start. */
   public boolean isVerified() {
     return folder.isVerified();
+  }
+
+  /** Whether a write to the folder has been waiting for seconds. */
+  public boolean isDiskHung() {
+    return folder.isHung();
   }
 
   /** Whether the last attempt to reach a peer failed. */

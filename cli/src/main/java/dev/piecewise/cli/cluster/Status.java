@@ -10,6 +10,8 @@ import java.util.Locale;
  * The state of a cluster, as {@code status --json} prints it. What is not known is null.
  *
  * @param directoryLeader null while the directory has none, which stops only resharding
+ * @param directoryState never {@code MOVING}
+ * @param directoryDiagnosis left out while the directory is healthy
  * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
  */
 public record Status(
@@ -17,8 +19,13 @@ public record Status(
     List<Shard> shards,
     Integer directoryLeader,
     List<Integer> directoryReplicas,
+    Health directoryState,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
     long inDoubt) {
-  /** A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach. */
+  /**
+   * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
+   * also if it answers that its disk hangs.
+   */
   public record Node(
       int id,
       Address client,
@@ -27,16 +34,21 @@ public record Status(
       String data,
       Life state,
       long coordinated,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung) {}
 
-  /** A shard. Each of its {@code slots} is a first and a last slot. */
+  /**
+   * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is
+   * degraded or unavailable.
+   */
   public record Shard(
       int id,
       List<List<Integer>> slots,
       List<Integer> replicas,
       Integer leader,
       Health state,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinned) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinned,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis diagnosis) {}
 
   public enum Life {
     UP,
@@ -72,7 +84,7 @@ public record Status(
 
   public boolean allHealthy() {
     return count(Health.HEALTHY) == shards.size()
-        && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING);
+        && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING || node.diskHung());
   }
 
   public long heldBy(int node) {

@@ -4,7 +4,12 @@ import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,31 +56,52 @@ public final class StatusCommand implements Runnable {
     if (status.nodes().stream().anyMatch(Status.Node::drained)) {
       out.println("A node whose holdings are in brackets is drained.");
     }
+    status.nodes().stream()
+        .filter(Status.Node::diskHung)
+        .forEach(node -> out.printf("Node %d answers, but its disk hangs.%n", node.id()));
     out.printf(
-        "%nThe directory is on nodes %s, leader %s.",
+        "%nThe directory is on nodes %s, leader %s.%n",
         status.directoryReplicas(), Objects.toString(status.directoryLeader(), "none"));
+    if (status.directoryDiagnosis() != null) {
+      out.printf("  It is %s.%n", status.directoryState());
+      print(status.directoryDiagnosis(), out);
+    }
   }
 
   private static void printShards(Status status, PrintWriter out) {
     out.printf(
-        "%n%d shards: %d healthy, %d degraded, %d unavailable, %d moving. Votes in doubt: %d.%n",
+        "%d shards: %d healthy, %d degraded, %d unavailable, %d moving. Votes in doubt: %d.%n",
         status.shards().size(),
         status.count(Health.HEALTHY),
         status.count(Health.DEGRADED),
         status.count(Health.UNAVAILABLE),
         status.count(Health.MOVING),
         status.inDoubt());
-    status.shards().stream()
-        .filter(shard -> shard.state() != Health.HEALTHY)
-        .sorted(Comparator.comparing(shard -> shard.state() != Health.UNAVAILABLE))
-        .limit(MOST_SHARDS_LISTED)
-        .forEach(
-            shard ->
-                out.printf(
-                    "  shard %d is %s: replicas %s, leader %s%n",
-                    shard.id(),
-                    shard.state(),
-                    shard.replicas(),
-                    Objects.toString(shard.leader(), "none")));
+    // Shards that have one diagnosis are listed together, and it is printed once.
+    Map<Optional<Diagnosis>, List<Status.Shard>> alike =
+        status.shards().stream()
+            .filter(shard -> shard.state() != Health.HEALTHY)
+            .sorted(Comparator.comparing(shard -> shard.state() != Health.UNAVAILABLE))
+            .limit(MOST_SHARDS_LISTED)
+            .collect(
+                Collectors.groupingBy(
+                    shard -> Optional.ofNullable(shard.diagnosis()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    alike.forEach(
+        (diagnosis, shards) -> {
+          shards.forEach(shard -> print(shard, out));
+          diagnosis.ifPresent(it -> print(it, out));
+        });
+  }
+
+  private static void print(Status.Shard shard, PrintWriter out) {
+    out.printf(
+        "  shard %d is %s: replicas %s, leader %s%n",
+        shard.id(), shard.state(), shard.replicas(), Objects.toString(shard.leader(), "none"));
+  }
+
+  private static void print(Diagnosis diagnosis, PrintWriter out) {
+    out.printf("    Why:  %s%n    Cure: %s%n", diagnosis.reason(), diagnosis.cure());
   }
 }

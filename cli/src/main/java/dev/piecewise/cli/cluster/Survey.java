@@ -142,6 +142,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         inDoubt += replica.inDoubt();
       }
     }
+    Verdict ofDirectory = judge(atlas.directory(), true, directory);
     return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
         atlas.shards().stream()
@@ -149,6 +150,8 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
             .toList(),
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
+        ofDirectory.health(),
+        ofDirectory.diagnosis(),
         inDoubt);
   }
 
@@ -160,11 +163,19 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     if (report == null) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
       return new Status.Node(
-          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained);
+          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
-        id, client, peer, report.pid(), report.data(), life, report.coordinated(), drained);
+        id,
+        client,
+        peer,
+        report.pid(),
+        report.data(),
+        report.diskHung() ? Life.DOWN : life,
+        report.coordinated(),
+        drained,
+        report.diskHung());
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
@@ -190,31 +201,51 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
   }
 
   private Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
-    Optional<Integer> leader = leaderAmong(byNode);
-    long term = leader.map(node -> byNode.get(node).term()).orElse(-1L);
-    // During a move, the chart cannot say which of the old and new replicas are the members.
-    long counting =
-        byNode.keySet().stream()
-            .filter(node -> shard.moving() || shard.replicas().contains(node))
-            .filter(node -> byNode.get(node).caughtUp() && byNode.get(node).term() == term)
-            .count();
-    // A member that was declared lost no longer counts towards a majority, but is still missed.
-    long voters = shard.replicas().stream().filter(node -> !config.node(node).removed()).count();
-    int members = Math.max(shard.replicas().size(), config.replicas());
-    Health health;
-    if (2 * counting <= voters) {
-      health = Health.UNAVAILABLE;
-    } else if (shard.moving()) {
-      health = Health.MOVING;
-    } else {
-      health = counting == members ? Health.HEALTHY : Health.DEGRADED;
-    }
+    Verdict verdict = judge(shard.replicas(), shard.moving(), byNode);
+    boolean moving = shard.moving() && verdict.health() != Health.UNAVAILABLE;
     return new Status.Shard(
         shard.id(),
         List.of(List.of(shard.first(), shard.last())),
         shard.replicas().stream().sorted().toList(),
-        leader.orElse(null),
-        health,
-        shard.pinned());
+        leaderAmong(byNode).orElse(null),
+        moving ? Health.MOVING : verdict.health(),
+        shard.pinned(),
+        moving ? null : verdict.diagnosis());
+  }
+
+  /** The diagnosis is null if the group is healthy. */
+  private record Verdict(Health health, Diagnosis diagnosis) {}
+
+  private Verdict judge(List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
+    Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
+    Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
+    members.forEach(node -> conditions.put(node, conditionOn(node, byNode, leader)));
+    // During a move, the chart cannot say which of the old and new replicas are the members.
+    long counting =
+        byNode.keySet().stream()
+            .filter(node -> mayBeMoving || members.contains(node))
+            .filter(node -> conditionOn(node, byNode, leader).countsTowardsQuorum())
+            .count();
+    // A member that was declared lost no longer counts towards a majority, but is still missed.
+    long voters = members.stream().filter(node -> !config.node(node).removed()).count();
+    if (leader.isEmpty() || 2 * counting <= voters) {
+      return new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions));
+    }
+    boolean whole =
+        members.size() >= config.replicas()
+            && conditions.values().stream().allMatch(ReplicaCondition.WELL::equals);
+    return whole
+        ? new Verdict(Health.HEALTHY, null)
+        : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
+  }
+
+  private ReplicaCondition conditionOn(
+      int node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
+    if (config.node(node).removed()) {
+      return ReplicaCondition.REMOVED;
+    }
+    return reports.containsKey(node)
+        ? ReplicaCondition.of(reports.get(node), Optional.ofNullable(byNode.get(node)), leader)
+        : ReplicaCondition.DOWN;
   }
 }

@@ -27,10 +27,26 @@ class SurveyTest {
       var client = new Address("127.0.0.1", node.getLocalPort());
       var member = new ClusterConfig.Member(client, new Address("127.0.0.1", 1), false);
       var config = new ClusterConfig("books", 1, List.of(member), null);
-      var leading = List.of(new NodeReport.Replica(0, 1, true, true, 1, 0));
+      var leading =
+          List.of(
+              new NodeReport.Replica(
+                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0));
       var report =
           new NodeReport(
-              config.identity(), 0, 1, "", 0, 0, true, true, 7, null, leading, null, Map.of());
+              config.identity(),
+              0,
+              1,
+              "",
+              0,
+              0,
+              true,
+              true,
+              false,
+              7,
+              null,
+              leading,
+              null,
+              Map.of());
       Object chart = comesBackEmpty ? Atlas.founding(config) : "no chart";
       Thread.startVirtualThread(() -> answer(node, report, chart));
 

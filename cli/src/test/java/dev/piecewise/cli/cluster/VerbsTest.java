@@ -25,7 +25,13 @@ class VerbsTest {
       JsonNode status = Verb.run("status", "--connect", address, "--json").succeeds().json();
       assertThat(status.fieldNames())
           .toIterable()
-          .containsExactly("nodes", "shards", "directory_leader", "directory_replicas", "in_doubt");
+          .containsExactly(
+              "nodes",
+              "shards",
+              "directory_leader",
+              "directory_replicas",
+              "directory_state",
+              "in_doubt");
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()

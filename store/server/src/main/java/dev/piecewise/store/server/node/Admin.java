@@ -12,6 +12,8 @@ import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.node.NodeReport.Replica.State;
 import dev.piecewise.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +34,7 @@ import java.util.function.Supplier;
  * first three only look. Their work is done on a thread of its own, since reading {@code /proc}
  * would block an event loop.
  */
-final class Admin {
+final class Admin implements AutoCloseable {
   private static final int MOST_WAITING = 64;
 
   private final Executor thread =
@@ -47,12 +49,14 @@ final class Admin {
   private final Path folder;
   private final Node node;
   private final Petitions petitions;
+  private final ProgressHistory history;
 
   Admin(ClusterConfig config, Path folder, Node node) {
     this.config = config;
     this.folder = folder;
     this.node = node;
     petitions = new Petitions(node);
+    history = new ProgressHistory(node);
   }
 
   CompletableFuture<Bytes> answer(List<Bytes> arguments) {
@@ -126,6 +130,7 @@ final class Admin {
         marks.getOrDefault("elected", 0L),
         node.isVerified(),
         complete,
+        node.isDiskHung(),
         host.chart().epoch(),
         Usage.now(),
         List.copyOf(replicas.values()),
@@ -152,10 +157,24 @@ final class Admin {
                         group,
                         log.join().term(),
                         log.join().leading() && duty.join().serving(),
-                        log.join().trusted() && !log.join().fetching(),
+                        stateOf(log.join()),
+                        log.join().leader() != Log.NOBODY,
                         table.join().applied(),
+                        history.appliedEarlier(group),
                         duty.join().undecided())))
         .exceptionally(_ -> Optional.empty());
+  }
+
+  private static State stateOf(ReplicaStatus log) {
+    if (log.trusted()) {
+      return log.fetching() ? State.COPYING : State.CAUGHT_UP;
+    }
+    return log.members().voters().isEmpty() ? State.NO_LOG : State.RESTARTED;
+  }
+
+  @Override
+  public void close() {
+    history.close();
   }
 
   private record Duty(boolean serving, int undecided) {}

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param elections the elections that its replicas have won
  * @param verified whether every checksum in its folder has been seen to hold since its start
  * @param complete whether it knows which groups it is a member of, and counts in all of them
+ * @param diskHung whether a write to its folder has been waiting for seconds
  * @param epoch that of its chart, or -1 if it has none
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
@@ -25,6 +26,7 @@ public record NodeReport(
     long elections,
     boolean verified,
     boolean complete,
+    boolean diskHung,
     long epoch,
     Usage usage,
     List<Replica> replicas,
@@ -32,17 +34,40 @@ public record NodeReport(
     Map<String, Long> marks) {
   /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */
   public boolean hasRecovered() {
-    return verified && complete;
+    return verified && complete && !diskHung;
   }
 
   /**
    * This node's copy of one shard.
    *
    * @param serving whether it leads, as far as it knows, and is ready for requests
-   * @param caughtUp whether it counts towards a majority, and has all of its table
+   * @param state whether it counts towards a majority and has all of its table, or else why not
+   * @param knowsLeader whether it leads, or has lately heard from a leader
    * @param applied the log position that its table has reached
+   * @param appliedEarlier the same about four seconds ago
    * @param inDoubt the attempts that it has voted for, as the leader, and not seen decided
    */
   public record Replica(
-      int shard, long term, boolean serving, boolean caughtUp, long applied, int inDoubt) {}
+      int shard,
+      long term,
+      boolean serving,
+      State state,
+      boolean knowsLeader,
+      long applied,
+      long appliedEarlier,
+      int inDoubt) {
+    public enum State {
+      /** It has no log: its disk was lost or damaged, or the replica is new. */
+      NO_LOG,
+      /** It has started on a log that may be an old one, and no leader has yet cleared it. */
+      RESTARTED,
+      /** It is copying another replica's table. */
+      COPYING,
+      CAUGHT_UP
+    }
+
+    public boolean caughtUp() {
+      return state == State.CAUGHT_UP;
+    }
+  }
 }

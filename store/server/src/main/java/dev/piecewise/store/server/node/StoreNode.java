@@ -170,6 +170,9 @@ public final class StoreNode implements AutoCloseable {
     if (door != null) {
       door.close();
     }
+    if (admin != null) {
+      admin.close();
+    }
     node.close();
   }
 

@@ -1,0 +1,138 @@
+package dev.piecewise.cli.cluster;
+
+import static dev.piecewise.cli.cluster.ReplicaCondition.CUT_OFF;
+import static dev.piecewise.cli.cluster.ReplicaCondition.DISK_HUNG;
+import static dev.piecewise.cli.cluster.ReplicaCondition.DOWN;
+import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
+import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
+import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Why a shard or the directory is unavailable or degraded, and what would cure it.
+ *
+ * @param causes the members that are not well, by what is wrong with them
+ * @param reason the same as a sentence
+ * @param cure one or more sentences
+ */
+public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
+  /** For a group that does not serve. Takes the condition of each member, by node. */
+  static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {
+    var causes = causesIn(members);
+    String reason =
+        causes.isEmpty() ? "Its replicas all run, but have elected no leader." : describe(causes);
+    int voters = members.size() - among(causes, REMOVED).size();
+    return new Diagnosis(causes, reason, cureForOutage(causes, voters));
+  }
+
+  /** For a group that serves with fewer sound replicas than the number that it should have. */
+  static Diagnosis ofDegraded(Map<Integer, ReplicaCondition> members, int wanted) {
+    var causes = causesIn(members);
+    var reasons = new ArrayList<String>();
+    var cures = new ArrayList<String>();
+    if (!causes.isEmpty()) {
+      reasons.add(describe(causes));
+    }
+    if (members.size() < wanted) {
+      reasons.add("It has %d of %d replicas.".formatted(members.size(), wanted));
+    }
+    if (causes.containsKey(DOWN)) {
+      cures.add(
+          "Start %s. A node that stays down is replaced, if there is one to spare."
+              .formatted(name(causes.get(DOWN))));
+    }
+    if (causes.containsKey(DISK_HUNG)) {
+      cures.add(
+          "Get the disk working on %s, or stop the node so that it is replaced."
+              .formatted(name(causes.get(DISK_HUNG))));
+    }
+    if (causes.containsKey(CUT_OFF)) {
+      cures.add("If this lasts, check the network to %s.".formatted(name(causes.get(CUT_OFF))));
+    }
+    if (causes.containsKey(REMOVED) || members.size() < wanted) {
+      cures.add("It is repaired as soon as there is a node to spare: add one if there is none.");
+    }
+    if (cures.isEmpty()) {
+      cures.add("Wait until it has caught up, and restart none of its other nodes before that.");
+    }
+    return new Diagnosis(causes, String.join(" ", reasons), String.join(" ", cures));
+  }
+
+  /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
+  private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
+    if (voters == 0) {
+      return "No replica is left, so its data can come only from a backup.";
+    }
+    var steps = new ArrayList<String>();
+    if (causes.containsKey(DOWN)) {
+      steps.add("start " + name(causes.get(DOWN)));
+    }
+    if (causes.containsKey(DISK_HUNG)) {
+      steps.add("get the disk working on " + name(causes.get(DISK_HUNG)));
+    }
+    // Every member together is a quorum, unless a commit may have been on the lost logs alone.
+    boolean tooManyLogsLost = 2 * among(causes, NO_LOG).size() > voters;
+    if (tooManyLogsLost) {
+      steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
+    }
+    if (steps.isEmpty()) {
+      return "Wait for an election. If none succeeds, check the network between its nodes.";
+    }
+    List<Integer> lost =
+        tooManyLogsLost ? among(causes, DOWN, DISK_HUNG, NO_LOG) : among(causes, DOWN, DISK_HUNG);
+    String safeWay = capitalized(String.join(" and ", steps));
+    if (lost.size() == voters) {
+      return safeWay + ". No other node has its data.";
+    }
+    String subject = lost.size() == 1 ? "it is" : "they are";
+    String stopFirst = lost.equals(among(causes, DOWN)) ? "" : "stop " + name(lost) + " and ";
+    return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`."
+        .formatted(safeWay, subject, stopFirst, joined(lost, ","));
+  }
+
+  private static Map<ReplicaCondition, List<Integer>> causesIn(
+      Map<Integer, ReplicaCondition> members) {
+    Map<ReplicaCondition, List<Integer>> causes = new EnumMap<>(ReplicaCondition.class);
+    new TreeMap<>(members)
+        .forEach((node, it) -> causes.computeIfAbsent(it, _ -> new ArrayList<>()).add(node));
+    causes.remove(WELL);
+    return causes;
+  }
+
+  private static List<Integer> among(
+      Map<ReplicaCondition, List<Integer>> causes, ReplicaCondition... conditions) {
+    return Stream.of(conditions)
+        .flatMap(condition -> causes.getOrDefault(condition, List.of()).stream())
+        .sorted()
+        .toList();
+  }
+
+  private static String describe(Map<ReplicaCondition, List<Integer>> causes) {
+    var clauses = new ArrayList<String>();
+    causes.forEach(
+        (condition, nodes) ->
+            clauses.add(name(nodes) + (nodes.size() == 1 ? " is " : " are ") + condition.phrase));
+    return capitalized(String.join("; ", clauses)) + ".";
+  }
+
+  private static String name(List<Integer> nodes) {
+    return nodes.size() == 1
+        ? "node " + nodes.getFirst()
+        : "nodes " + joined(nodes.subList(0, nodes.size() - 1), ", ") + " and " + nodes.getLast();
+  }
+
+  private static String joined(List<Integer> nodes, String separator) {
+    return nodes.stream().map(String::valueOf).collect(Collectors.joining(separator));
+  }
+
+  private static String capitalized(String text) {
+    return Character.toUpperCase(text.charAt(0)) + text.substring(1);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.piecewise.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.NodeReport.Replica;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What is wrong with one member of a group, if anything. The gravest come first. */
+public enum ReplicaCondition {
+  /** Its node was declared lost, and the group has not been repaired yet. */
+  REMOVED("removed"),
+  DOWN("down"),
+  DISK_HUNG("waiting for a disk that hangs"),
+  NOT_STARTED("running, but without this replica so far"),
+  NO_LOG("without a log"),
+  RESTARTED("restarted, with no proof yet that the disk is current"),
+  COPYING("copying the table"),
+  /** The group has a leader, which this replica does not follow. */
+  CUT_OFF("not hearing from the leader"),
+  BEHIND("seconds behind the leader"),
+  WELL("well");
+
+  /** Completes "node 1 is" and "nodes 1 and 2 are". */
+  final String phrase;
+
+  ReplicaCondition(String phrase) {
+    this.phrase = phrase;
+  }
+
+  /** Judges the replica on a node that has answered, beside that of the group's leader. */
+  static ReplicaCondition of(NodeReport node, Optional<Replica> copy, Optional<Replica> leader) {
+    if (node.diskHung()) {
+      return DISK_HUNG;
+    } else if (copy.isEmpty()) {
+      return NOT_STARTED;
+    }
+    return switch (copy.get().state()) {
+      case NO_LOG -> NO_LOG;
+      case RESTARTED -> RESTARTED;
+      case COPYING -> COPYING;
+      case CAUGHT_UP -> leader.map(it -> beside(it, copy.get())).orElse(WELL);
+    };
+  }
+
+  static ReplicaCondition beside(Replica leader, Replica replica) {
+    if (replica.term() != leader.term() || !replica.knowsLeader()) {
+      return CUT_OFF;
+    }
+    return replica.applied() < leader.appliedEarlier() ? BEHIND : WELL;
+  }
+
+  /** One that is slow to apply its log may still acknowledge it. */
+  boolean countsTowardsQuorum() {
+    return this == WELL || this == BEHIND;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
