@@ -136,7 +136,7 @@ final class PolicyChecks {
             "a shard with a quorum is repaired, however many others have none",
             view -> view.crashes() == 0 || hasLeft(3, 2, view))
         .reaches("it is repaired", view -> view.crashes() == 1 && hasLeft(3, 2, view))
-        .search(Search.deep(STORM.crashes(1), 40, 300));
+        .search(Search.deep(STORM.crashes(1), 40, 600));
   }
 
   private static boolean hasLeft(int node, int shard, View view) {
