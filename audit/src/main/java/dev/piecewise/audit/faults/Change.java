@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * A split or a move. It is asked for again and again until it is done, on a thread of its own,
- * since repeating one must change nothing.
+ * A split, a move, a drain or a removal. It is asked for again and again until it is done, on a
+ * thread of its own, since repeating one must change nothing.
  */
 final class Change {
   private static final Duration REST = Duration.ofMillis(200);
@@ -64,12 +64,58 @@ final class Change {
     int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
     var targets = new ArrayList<>(strangers.subList(0, newcomers));
     dice.shuffled(shard.replicas()).stream().limit(REPLICAS - newcomers).forEach(targets::add);
-    String to = targets.stream().sorted().map(String::valueOf).collect(joining(","));
+    String to = commaSeparated(targets.stream().sorted().toList());
     return new Change(
         operator,
         List.of("move", Integer.toString(shard.id()), "--to", to),
         parties(status, shard, strangers.subList(0, newcomers)),
         now -> Set.copyOf(now.ownerOf(slot).replicas()).equals(Set.copyOf(targets)));
+  }
+
+  /** To just these nodes. The first is to lead. */
+  static Change moveTo(Operator operator, Status.Shard shard, List<Integer> nodes) {
+    int slot = shard.slots().getFirst().getFirst();
+    return new Change(
+        operator,
+        List.of("move", Integer.toString(shard.id()), "--to", commaSeparated(nodes)),
+        nodes,
+        now -> now.ownerOf(slot).replicas().containsAll(nodes));
+  }
+
+  static Change moveDirectory(Operator operator, List<Integer> nodes) {
+    return new Change(
+        operator,
+        List.of("move", "directory", "--to", commaSeparated(nodes)),
+        nodes,
+        now -> now.directoryReplicas().containsAll(nodes));
+  }
+
+  static Change drain(Operator operator, int node) {
+    return new Change(
+        operator,
+        List.of("drain", Integer.toString(node)),
+        List.of(node),
+        now -> now.shardsOn(node).isEmpty() && !now.directoryReplicas().contains(node));
+  }
+
+  static Change undrain(Operator operator, int node) {
+    return new Change(
+        operator,
+        List.of("drain", Integer.toString(node), "--undo"),
+        List.of(node),
+        now -> !now.node(node).drained());
+  }
+
+  static Change remove(Operator operator, int node) {
+    return new Change(
+        operator,
+        List.of("remove", Integer.toString(node)),
+        List.of(node),
+        now -> !now.ids().contains(node));
+  }
+
+  private static String commaSeparated(List<Integer> nodes) {
+    return nodes.stream().map(String::valueOf).collect(joining(","));
   }
 
   /** Leaders are listed once more, as they have most to do. */
@@ -110,6 +156,12 @@ final class Change {
       abandon();
       throw overdue();
     }
+  }
+
+  /** Waits for the status too: the nodes that know of it may be silenced by another fault. */
+  void finishAndShow() throws InterruptedException {
+    finish();
+    operator.await(this + " succeeded, but the status does not show it", effect);
   }
 
   Breach overdue() {

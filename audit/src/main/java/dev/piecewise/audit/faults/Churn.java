@@ -3,6 +3,7 @@ package dev.piecewise.audit.faults;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.piecewise.audit.history.Stopwatch;
+import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Status;
 import dev.piecewise.audit.wire.Cluster;
@@ -20,7 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Churn {
   private final Operator operator;
   private final Stopwatch clock;
-  private final List<Integer> holders;
+  private final Nodes nodes;
   private final int hottestSlot;
   private final Dice dice;
   private final Thread thread = Thread.ofPlatform().daemon().name("churn").unstarted(this::run);
@@ -32,10 +33,10 @@ final class Churn {
   private final List<Event> finished = new CopyOnWriteArrayList<>();
   private volatile Change current;
 
-  Churn(Operator operator, Stopwatch clock, List<Integer> holders, int hottestSlot, Dice dice) {
+  Churn(Operator operator, Stopwatch clock, Nodes nodes, int hottestSlot, Dice dice) {
     this.operator = operator;
     this.clock = clock;
-    this.holders = holders;
+    this.nodes = nodes;
     this.hottestSlot = hottestSlot;
     this.dice = dice;
   }
@@ -88,7 +89,7 @@ final class Churn {
   }
 
   private void change(boolean splits) throws IOException, InterruptedException {
-    if (!splits && holders.size() <= Change.REPLICAS) {
+    if (!splits && nodes.holders().size() <= Change.REPLICAS) {
       return;
     }
     Status status = operator.status();
@@ -100,7 +101,7 @@ final class Churn {
     current =
         splits
             ? Change.split(operator, status, slot, dice)
-            : Change.move(operator, status, slot, holders, dice);
+            : Change.move(operator, status, slot, nodes.holders(), dice);
     double from = clock.seconds();
     current.begin();
     while (!current.endsWithin(Duration.ofSeconds(1))) {

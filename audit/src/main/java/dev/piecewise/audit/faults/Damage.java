@@ -3,11 +3,16 @@ package dev.piecewise.audit.faults;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Makes one node's disk forget or lie. The cluster must be whole beforehand. */
 record Damage(Processes processes, Path attic) {
+  /** A paused process first finishes the calls to the disk that it has begun. */
+  private static final Duration TIME_TO_STOP = Duration.ofMillis(100);
+
   private interface Edit {
     String apply() throws IOException;
   }
@@ -15,6 +20,28 @@ record Damage(Processes processes, Path attic) {
   /** Gives a stopped node an older folder to come back with some day. */
   void backUp(int node) throws IOException {
     Vandal.replace(backup(node), processes.data(node));
+  }
+
+  /** The same for nodes that run. They are paused, so the copies are what a crash would leave. */
+  void backUpRunning(List<Integer> nodes) throws IOException, InterruptedException {
+    processes.pause(nodes);
+    try {
+      Thread.sleep(TIME_TO_STOP);
+      for (int node : nodes) {
+        backUp(node);
+      }
+    } finally {
+      processes.resume(nodes);
+    }
+  }
+
+  /**
+   * Gives a stopped node its older folder, as if that had been copied at a quiet time. A node that
+   * was busy keeps its clients out for the first seconds, in which they might see stale data.
+   */
+  void restore(int node) throws IOException {
+    Vandal.replace(processes.data(node), backup(node));
+    Files.deleteIfExists(processes.data(node).resolve("was-busy"));
   }
 
   String inflict(Fault fault, Status status, Dice dice) throws IOException, InterruptedException {

@@ -24,7 +24,8 @@ final class DiskShim {
     NONE,
     SLOW,
     FULL,
-    FAILING_SYNC
+    FAILING_SYNC,
+    HUNG
   }
 
   // The layout of its struct.

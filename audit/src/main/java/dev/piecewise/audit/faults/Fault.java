@@ -27,6 +27,8 @@ public enum Fault {
   FAILING_SYNC(Means.DISK_SHIM),
   /** On every node at once, so that no write may be acknowledged. */
   FAILING_SYNC_ALL(Means.DISK_SHIM),
+  /** Writes and syncs never return. The status must say so, and another node is restarted by it. */
+  HUNG_DISK(Means.DISK_SHIM),
 
   ERASED_FOLDER(Means.FILES),
   OLDER_FOLDER(Means.FILES),
@@ -35,6 +37,20 @@ public enum Fault {
   FLIPPED_TABLE(Means.FILES),
   /** In the files that say which tables make up the saved state. */
   FLIPPED_SNAPSHOT(Means.FILES),
+  /** From another cluster that was founded with the same name, shards and nodes. */
+  FOREIGN_FOLDER(Means.FILES),
+
+  /** The three former replicas of some shards are started at once on their old folders. */
+  STALE_TOGETHER(Means.FILES),
+  /** The same, while the three reach only each other. */
+  STALE_TOGETHER_CUT_OFF(Means.FILES_AND_FIREWALL),
+  /** Each gets its old folder only when the status finds nothing wrong. */
+  STALE_IN_TURN(Means.FILES),
+  STALE_IN_TURN_CUT_OFF(Means.FILES_AND_FIREWALL),
+
+  JOIN(Means.MEMBERSHIP),
+  DRAIN(Means.MEMBERSHIP),
+  REMOVE(Means.MEMBERSHIP),
 
   SPLIT(Means.VERBS),
   MOVE(Means.VERBS),
@@ -48,6 +64,8 @@ public enum Fault {
     FIREWALL,
     DISK_SHIM,
     FILES,
+    FILES_AND_FIREWALL,
+    MEMBERSHIP,
     VERBS,
     VERBS_AND_SIGNALS
   }
@@ -62,8 +80,8 @@ public enum Fault {
     return means;
   }
 
-  public boolean reshards() {
-    return means == Means.VERBS || means == Means.VERBS_AND_SIGNALS;
+  public boolean cutsLinks() {
+    return means == Means.FIREWALL || means == Means.FILES_AND_FIREWALL;
   }
 
   public boolean moves() {

@@ -1,11 +1,15 @@
 package dev.piecewise.audit.faults;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.piecewise.audit.operator.Shell;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Drops packets between the peers of one local cluster, with nftables. Local clusters share their
@@ -19,13 +23,19 @@ public final class Firewall {
 
   private static final Pattern PACKETS = Pattern.compile("counter packets (\\d+)");
 
-  private final List<InetSocketAddress> peers;
+  private final Map<Integer, InetSocketAddress> peers;
   private final String table;
   private volatile boolean used;
 
   public Firewall(List<InetSocketAddress> peers) {
-    this.peers = List.copyOf(peers);
-    table = "ip piecewise_" + ProcessHandle.current().pid() + "_" + peers.getFirst().getPort();
+    this(IntStream.range(0, peers.size()).boxed().collect(toMap(node -> node, peers::get)));
+  }
+
+  /** For nodes that come and go: it follows changes to this map from ids to addresses. */
+  Firewall(Map<Integer, InetSocketAddress> peers) {
+    this.peers = peers;
+    int port = peers.values().iterator().next().getPort();
+    table = "ip piecewise_" + ProcessHandle.current().pid() + "_" + port;
   }
 
   public static boolean isAvailable() {
@@ -52,11 +62,18 @@ public final class Firewall {
 
   /** Loses all that a node sends to its peers and they to it, from one moment on. */
   public void cutOff(int node) throws IOException {
+    cutOff(List.of(node));
+  }
+
+  /** The same for a set of nodes, which still reach each other. */
+  void cutOff(List<Integer> nodes) throws IOException {
     var rules = new ArrayList<String>();
-    for (int other = 0; other < peers.size(); other++) {
-      if (other != node) {
-        rules.addAll(rules(node, other, ALL));
-        rules.addAll(rules(other, node, ALL));
+    for (int node : nodes) {
+      for (int other : peers.keySet()) {
+        if (!nodes.contains(other)) {
+          rules.addAll(rules(node, other, ALL));
+          rules.addAll(rules(other, node, ALL));
+        }
       }
     }
     add(rules);

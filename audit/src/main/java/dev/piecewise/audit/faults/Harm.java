@@ -58,7 +58,7 @@ record Harm(Processes processes, Firewall firewall, Optional<DiskShim> shim, Dam
       case SLOW_DISK -> trouble(Trouble.SLOW, holder, dice);
       case FULL_DISK -> trouble(Trouble.FULL, holder, dice);
       case FAILING_SYNC -> trouble(Trouble.FAILING_SYNC, holder, dice);
-      case FAILING_SYNC_ALL -> failEverySync(status.clientAddresses().get(victim), dice);
+      case FAILING_SYNC_ALL -> failEverySync(status.node(victim).clientAddress(), dice);
       default -> damage.inflict(fault, status, dice);
     };
   }

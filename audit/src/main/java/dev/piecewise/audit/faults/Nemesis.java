@@ -2,6 +2,7 @@ package dev.piecewise.audit.faults;
 
 import dev.piecewise.audit.faults.Fault.Means;
 import dev.piecewise.audit.history.Stopwatch;
+import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
@@ -9,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Hurts a cluster, one fault after another. Its seed fixes their order, their lengths and, as far
@@ -24,7 +27,8 @@ public final class Nemesis implements AutoCloseable {
 
   private final Operator operator;
   private final Stopwatch clock;
-  private final Status first;
+  private final Nodes nodes;
+  private final int hottestSlot;
   private final Path attic;
   private final Dice dice;
   private final Resharder resharder;
@@ -33,12 +37,20 @@ public final class Nemesis implements AutoCloseable {
   /** Empty if the cluster is on other machines. */
   private final Optional<Harm> harm;
 
+  private final Optional<Membership> membership;
+  private final Optional<ForeignFolder> foreignFolder;
+
+  /** The changes of membership that take turns behind other faults. */
+  private final List<Fault> behindFaults = new ArrayList<>();
+
+  private final List<Event> membershipChanges = new ArrayList<>();
   private final Thread lastResort = new Thread(this::relent);
   private final List<Event> inflicted = new ArrayList<>();
 
   /** It keeps its tools and the nodes' older folders in the attic, and removes that at the end. */
   public Nemesis(
       Operator operator,
+      Nodes nodes,
       Stopwatch clock,
       Optional<Path> localFolder,
       Path attic,
@@ -48,20 +60,24 @@ public final class Nemesis implements AutoCloseable {
     this.operator = operator;
     this.clock = clock;
     this.attic = Files.createDirectories(attic);
-    first = operator.status();
+    this.nodes = nodes;
+    this.hottestSlot = hottestSlot;
     dice = new Dice(new SplittableRandom(seed));
-    resharder = new Resharder(operator, clock, first.holders(), hottestSlot);
-    churn = new Churn(operator, clock, first.holders(), hottestSlot, dice.split());
+    resharder = new Resharder(operator, clock, nodes, hottestSlot);
+    churn = new Churn(operator, clock, nodes, hottestSlot, dice.split());
     harm = localFolder.isEmpty() ? Optional.empty() : Optional.of(equip(localFolder.get()));
+    membership =
+        harm.map(it -> new Membership(operator, nodes, it.processes(), it.damage(), hottestSlot));
+    foreignFolder =
+        processes().map(it -> new ForeignFolder(operator, nodes, it, attic.resolve("foreign")));
     Runtime.getRuntime().addShutdownHook(lastResort);
   }
 
   private Harm equip(Path folder) throws IOException {
     Optional<DiskShim> shim = DiskShim.buildIn(attic);
     Map<String, String> environment = shim.map(DiskShim::environment).orElse(Map.of());
-    var processes = new Processes(operator.verbs(), folder, first.ids(), environment);
-    return new Harm(
-        processes, new Firewall(first.peerAddresses()), shim, new Damage(processes, attic));
+    var processes = new Processes(operator.verbs(), folder, nodes::ids, environment);
+    return new Harm(processes, new Firewall(nodes.peers()), shim, new Damage(processes, attic));
   }
 
   public Optional<Processes> processes() {
@@ -70,7 +86,7 @@ public final class Nemesis implements AutoCloseable {
 
   /** What a fault would take that is not to be had here, if anything. */
   public Optional<String> obstacleTo(Fault fault) {
-    int holders = first.holders().size();
+    int holders = nodes.holders().size();
     String obstacle = null;
     if (harm.isEmpty() && fault.means() != Means.VERBS) {
       obstacle = "a cluster on this machine";
@@ -78,7 +94,7 @@ public final class Nemesis implements AutoCloseable {
       obstacle = "three nodes with shards";
     } else if (fault.moves() && holders == Change.REPLICAS) {
       obstacle = "four nodes with shards";
-    } else if (fault.means() == Means.FIREWALL && !Firewall.isAvailable()) {
+    } else if (fault.cutsLinks() && !Firewall.isAvailable()) {
       obstacle = "nftables and root";
     } else if (fault.means() == Means.DISK_SHIM && harm.get().shim().isEmpty()) {
       obstacle = "Linux and a C compiler";
@@ -86,13 +102,20 @@ public final class Nemesis implements AutoCloseable {
     return Optional.ofNullable(obstacle);
   }
 
+  /** Does what is best done before the load begins. */
+  public void prepareBeforeLoad(List<Fault> faults) throws IOException, InterruptedException {
+    if (faults.contains(Fault.FOREIGN_FOLDER)) {
+      foreignFolder.orElseThrow().foundOtherCluster();
+    }
+  }
+
   /** For faults of the disk, restarts every node with the shim, and copies its folder meanwhile. */
   public void prepareFor(List<Fault> faults) throws IOException, InterruptedException {
     if (faults.stream().anyMatch(f -> f.means() == Means.DISK_SHIM || f == Fault.OLDER_FOLDER)) {
       double from = clock.seconds();
       Harm tools = harm.orElseThrow();
-      tools.processes().kill(first.ids());
-      for (int node : first.ids()) {
+      tools.processes().kill(nodes.ids());
+      for (int node : nodes.ids()) {
         tools.damage().backUp(node);
       }
       tools.processes().startAll();
@@ -100,8 +123,12 @@ public final class Nemesis implements AutoCloseable {
     }
   }
 
-  /** From now on, shards split and move behind whatever else goes on. */
-  public void startChurn() {
+  /**
+   * From now on, shards split and move behind whatever else goes on. So do the changes of
+   * membership that are among the faults.
+   */
+  public void startChurn(List<Fault> faults) {
+    faults.stream().filter(fault -> fault.means() == Means.MEMBERSHIP).forEach(behindFaults::add);
     churn.start();
   }
 
@@ -125,7 +152,7 @@ public final class Nemesis implements AutoCloseable {
     Dice own = dice.split();
     for (int tries = 0; tries < TRIES; tries++) {
       try {
-        return Optional.of(fault.reshards() ? reshard(fault, own) : hurt(fault, own));
+        return Optional.of(strike(fault, own));
       } catch (Miss _) {
         // Another draw may find something.
       } finally {
@@ -133,6 +160,67 @@ public final class Nemesis implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  private Event strike(Fault fault, Dice own) throws IOException, InterruptedException {
+    return switch (fault) {
+      case SPLIT, MOVE, KILLED_SPLIT, KILLED_MOVE -> withoutChurn(fault, () -> reshard(fault, own));
+      case JOIN, DRAIN, REMOVE ->
+          withoutChurn(
+              fault, () -> membership.orElseThrow().prepare(fault, true, own).step().run());
+      case STALE_TOGETHER, STALE_TOGETHER_CUT_OFF, STALE_IN_TURN, STALE_IN_TURN_CUT_OFF -> {
+        var stale =
+            new StaleReplicas(operator, harm.orElseThrow(), membership.orElseThrow(), hottestSlot);
+        yield withoutChurn(fault, () -> stale.inflict(fault, own));
+      }
+      case FOREIGN_FOLDER -> withoutChurn(fault, () -> foreignFolder.orElseThrow().inflict(own));
+      case HUNG_DISK -> {
+        Harm tools = harm.orElseThrow();
+        var disk = new HungDisk(operator, nodes, tools.processes(), tools.shim().orElseThrow());
+        yield withoutChurn(fault, () -> disk.inflict(own));
+      }
+      default -> {
+        Optional<Fault> change = membershipChangeBehind(fault, own);
+        yield change.isPresent() ? hurtDuring(change.get(), fault, own) : hurt(fault, own);
+      }
+    };
+  }
+
+  /**
+   * The change whose turn it is, behind one fault in four. A fault that restarts several nodes gets
+   * only a drain: it would wait for the other verbs, which lock the folder, as they waited for it.
+   */
+  private Optional<Fault> membershipChangeBehind(Fault fault, Dice own) {
+    if (behindFaults.isEmpty() || fault.means() == Means.FILES || !own.oneIn(4)) {
+      return Optional.empty();
+    }
+    boolean restartsSeveral =
+        fault == Fault.KILL_TWO || fault == Fault.KILL_ALL || fault == Fault.FAILING_SYNC_ALL;
+    return behindFaults.stream().filter(it -> it == Fault.DRAIN || !restartsSeveral).findFirst();
+  }
+
+  private Event hurtDuring(Fault change, Fault fault, Dice own)
+      throws IOException, InterruptedException {
+    behindFaults.remove(change);
+    behindFaults.add(change);
+    churn.holdOff();
+    try {
+      Membership.Prepared prepared = membership.orElseThrow().prepare(change, false, own.split());
+      Status status = operator.status().among(prepared.unaffected());
+      double changeFrom = clock.seconds();
+      var changing = new Background<>(prepared.step()::run);
+      try {
+        own.hold(0, 1_000);
+        double from = clock.seconds();
+        return note(fault, harm.orElseThrow().inflict(fault, status, own), from);
+      } finally {
+        String detail = changing.await();
+        membershipChanges.add(
+            new Event(change.toString(), detail, changeFrom, clock.seconds(), null));
+      }
+    } finally {
+      churn.carryOn();
+    }
   }
 
   private Event hurt(Fault fault, Dice own) throws IOException, InterruptedException {
@@ -152,16 +240,20 @@ public final class Nemesis implements AutoCloseable {
     return note(fault, harm.orElseThrow().inflict(fault, status, own), from);
   }
 
-  private Event reshard(Fault fault, Dice own) throws IOException, InterruptedException {
+  private String reshard(Fault fault, Dice own) throws IOException, InterruptedException {
+    Status status = operator.awaitWhole();
+    return fault.means() == Means.VERBS
+        ? resharder.undisturbed(fault, status, own)
+        : resharder.killedHalfWay(fault, status, processes().orElseThrow(), own);
+  }
+
+  /** Waits for a whole cluster, and keeps shards where the fault puts them. */
+  private Event withoutChurn(Fault fault, Step step) throws IOException, InterruptedException {
     churn.holdOff();
     try {
-      Status status = operator.awaitWhole();
+      operator.awaitWhole();
       double from = clock.seconds();
-      String detail =
-          fault.means() == Means.VERBS
-              ? resharder.undisturbed(fault, status, own)
-              : resharder.killedHalfWay(fault, status, processes().orElseThrow(), own);
-      return note(fault, detail, from);
+      return note(fault, step.run(), from);
     } finally {
       churn.carryOn();
     }
@@ -177,9 +269,11 @@ public final class Nemesis implements AutoCloseable {
     return List.copyOf(inflicted);
   }
 
-  /** The splits and moves that ran behind the faults. */
+  /** The splits, moves and changes of membership that ran behind the faults. */
   public List<Event> changes() {
-    return churn.finished();
+    return Stream.concat(churn.finished().stream(), membershipChanges.stream())
+        .sorted(Comparator.comparing(Event::from))
+        .toList();
   }
 
   @Override
@@ -194,6 +288,7 @@ public final class Nemesis implements AutoCloseable {
     try {
       if (harm.isPresent()) {
         harm.get().relent();
+        foreignFolder.orElseThrow().stopOtherCluster();
       }
     } catch (IOException failure) {
       System.err.println("A fault may still be in force: " + failure.getMessage());

@@ -4,6 +4,7 @@ import static dev.piecewise.audit.history.Violation.Kind.WRONG_REPLY;
 
 import dev.piecewise.audit.history.Stopwatch;
 import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
@@ -19,18 +20,18 @@ final class Resharder {
   private final Operator operator;
   private final Stopwatch clock;
   private final int hottestSlot;
-  private final List<Integer> holders;
+  private final Nodes nodes;
 
   /** The shortest that an undisturbed split, and move, has taken. Half-way is less than that. */
   private Duration quickestSplit = LONGEST_WAIT_FOR_A_KILL;
 
   private Duration quickestMove = LONGEST_WAIT_FOR_A_KILL;
 
-  Resharder(Operator operator, Stopwatch clock, List<Integer> holders, int hottestSlot) {
+  Resharder(Operator operator, Stopwatch clock, Nodes nodes, int hottestSlot) {
     this.operator = operator;
     this.clock = clock;
     this.hottestSlot = hottestSlot;
-    this.holders = holders;
+    this.nodes = nodes;
   }
 
   String undisturbed(Fault fault, Status status, Dice dice)
@@ -76,7 +77,7 @@ final class Resharder {
 
   private Change plan(Fault fault, Status status, Dice dice) {
     return fault.moves()
-        ? Change.move(operator, status, hottestSlot, holders, dice)
+        ? Change.move(operator, status, hottestSlot, nodes.holders(), dice)
         : Change.split(operator, status, hottestSlot, dice);
   }
 

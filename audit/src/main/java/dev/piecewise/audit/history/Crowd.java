@@ -45,26 +45,31 @@ final class Crowd {
     round = next;
   }
 
-  /** Each needs a thread. Most hop between nodes, and some readers stay at each. */
+  /** The clients that hop between nodes. Each needs a thread. */
   List<Callable<Void>> clients(SplittableRandom seeds) {
     var clients = new ArrayList<Callable<Void>>();
-    int nodes = round.recorder().nodeCount();
     for (int each = 0; each < TELLERS + LIST_CLIENTS + SCRIBES; each++) {
       var random = seeds.split();
       Function<Round, Habit> habit = habitOf(each, random);
       Duration patience = each % 4 == 0 ? PATIENT : HASTY;
-      clients.add(new Member(habit, () -> random.nextInt(nodes), patience, () -> REST_MILLIS));
-    }
-    for (int node = 0; node < nodes; node++) {
-      int home = node;
-      clients.add(new Member(glancing(seeds.split()), () -> home, HASTY, () -> REST_MILLIS));
-      for (int each = 0; each < STRAGGLERS; each++) {
-        var random = seeds.split();
-        IntSupplier rest = () -> random.nextInt(LONGEST_STRAGGLE_MILLIS);
-        clients.add(new Member(glancing(random), () -> home, PATIENT, rest));
-      }
+      IntSupplier node = () -> round.recorder().anyNode(random);
+      clients.add(new Member(habit, node, patience, () -> REST_MILLIS, stopping));
     }
     return clients;
+  }
+
+  /** The readers that stay at one node until it is removed. Each needs a thread. */
+  List<Callable<Void>> readersAt(int home, SplittableRandom seeds) {
+    var readers = new ArrayList<Callable<Void>>();
+    BooleanSupplier done =
+        () -> stopping.getAsBoolean() || !round.recorder().nodes().contains(home);
+    readers.add(new Member(glancing(seeds.split()), () -> home, HASTY, () -> REST_MILLIS, done));
+    for (int each = 0; each < STRAGGLERS; each++) {
+      var random = seeds.split();
+      IntSupplier rest = () -> random.nextInt(LONGEST_STRAGGLE_MILLIS);
+      readers.add(new Member(glancing(random), () -> home, PATIENT, rest, done));
+    }
+    return readers;
   }
 
   private static Function<Round, Habit> habitOf(int member, SplittableRandom random) {
@@ -85,21 +90,24 @@ final class Crowd {
     private final IntSupplier node;
     private final Duration patience;
     private final IntSupplier restMillis;
+    private final BooleanSupplier done;
 
     Member(
         Function<Round, Habit> habitIn,
         IntSupplier node,
         Duration patience,
-        IntSupplier restMillis) {
+        IntSupplier restMillis,
+        BooleanSupplier done) {
       this.habitIn = habitIn;
       this.node = node;
       this.patience = patience;
       this.restMillis = restMillis;
+      this.done = done;
     }
 
     @Override
     public Void call() throws InterruptedException {
-      while (!stopping.getAsBoolean()) {
+      while (!done.getAsBoolean()) {
         Round current = round;
         Habit habit = habitIn.apply(current);
         while (goesOn(current)) {
@@ -122,7 +130,7 @@ final class Crowd {
     }
 
     private boolean goesOn(Round current) {
-      return current.equals(round) && !stopping.getAsBoolean();
+      return current.equals(round) && !done.getAsBoolean();
     }
   }
 }

@@ -9,32 +9,44 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Opens connections, for any number of threads, and passes on all that goes over them: what is
  * answered at once, and the rest when its connection is closed.
  */
 final class Recorder {
-  private final List<InetSocketAddress> nodes;
+  private final Map<Integer, InetSocketAddress> nodes;
   private final Stopwatch clock;
   private final Consumer<Exchange> record;
   private final AtomicInteger connections = new AtomicInteger();
 
-  Recorder(List<InetSocketAddress> nodes, Stopwatch clock, Consumer<Exchange> record) {
-    this.nodes = List.copyOf(nodes);
+  Recorder(Map<Integer, InetSocketAddress> nodes, Stopwatch clock, Consumer<Exchange> record) {
+    this.nodes = nodes;
     this.clock = clock;
     this.record = record;
   }
 
-  int nodeCount() {
-    return nodes.size();
+  /** The ids of the nodes that the cluster has now. */
+  List<Integer> nodes() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  int anyNode(RandomGenerator random) {
+    List<Integer> ids = nodes();
+    return ids.get(random.nextInt(ids.size()));
   }
 
   Connection connect(int node, Duration patience) throws IOException {
-    return new Connection(node, new Client(nodes.get(node), patience));
+    InetSocketAddress address = nodes.get(node);
+    if (address == null) {
+      throw new IOException("node " + node + " has been removed");
+    }
+    return new Connection(node, new Client(address, patience));
   }
 
   private record Sent(long nanos, List<String> command) {}

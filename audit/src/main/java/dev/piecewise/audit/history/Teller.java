@@ -77,7 +77,7 @@ final class Teller implements Habit {
 
   private void sendThroughTwoNodes(Connection connection, List<String> transfer)
       throws IOException {
-    try (var rival = recorder.connect(random.nextInt(recorder.nodeCount()), RIVAL_PATIENCE)) {
+    try (var rival = recorder.connect(recorder.anyNode(random), RIVAL_PATIENCE)) {
       rival.send(transfer);
       send(connection, List.of(transfer));
       rival.receive();

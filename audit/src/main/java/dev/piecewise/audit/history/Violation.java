@@ -35,6 +35,10 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     WRONG_COUNT,
     /** A write was acknowledged while no disk could sync. */
     UNSYNCED_WRITE,
+    /** A client was shown a key that was written only to another cluster. */
+    FOREIGN_DATA,
+    /** The status called a node up, or its shard healthy, long after its disk had hung. */
+    WRONG_STATUS,
     /** Something did not serve, heal or finish in time, although no fault stood in its way. */
     UNAVAILABLE,
     /** A node stopped, or logged an error, that no fault accounts for. */

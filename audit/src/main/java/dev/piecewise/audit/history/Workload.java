@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,7 +36,7 @@ public final class Workload implements AutoCloseable {
     void run(Round round) throws IOException, InterruptedException;
   }
 
-  private final List<InetSocketAddress> nodes;
+  private final Map<Integer, InetSocketAddress> nodes;
   private final Stopwatch clock;
   private final Path folder;
   private final Duration limit;
@@ -48,9 +50,14 @@ public final class Workload implements AutoCloseable {
   private final List<Future<Void>> clients = new ArrayList<>();
   private volatile boolean stopping;
 
-  /** Where it needs an answer, it asks again until {@code limit} has passed, and then throws. */
-  public Workload(List<InetSocketAddress> nodes, Stopwatch clock, Path folder, Duration limit) {
-    this.nodes = List.copyOf(nodes);
+  /**
+   * Where it needs an answer, it asks again until {@code limit} has passed, and then throws.
+   *
+   * @param nodes each node's address by its id. The clients follow changes to this map
+   */
+  public Workload(
+      Map<Integer, InetSocketAddress> nodes, Stopwatch clock, Path folder, Duration limit) {
+    this.nodes = nodes;
     this.clock = clock;
     this.folder = folder;
     this.limit = limit;
@@ -61,10 +68,11 @@ public final class Workload implements AutoCloseable {
     var seeds = new SplittableRandom(seed);
     for (int each = 0; each < crowds; each++) {
       Saved first = newRound();
-      first.round().open(0);
+      first.round().open(first.round().recorder().nodes().getFirst());
       var crowd = new Crowd(first.round(), () -> stopping);
       crowd.clients(seeds).forEach(client -> clients.add(threads.submit(client)));
-      clients.add(threads.submit(() -> usher(crowd, first)));
+      var readerSeeds = seeds.split();
+      clients.add(threads.submit(() -> usher(crowd, first, readerSeeds)));
     }
   }
 
@@ -99,15 +107,24 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  /** Moves a crowd on whenever its round is full. */
-  private Void usher(Crowd crowd, Saved first) throws IOException, InterruptedException {
+  /** Gives each node its readers, and moves a crowd on whenever its round is full. */
+  private Void usher(Crowd crowd, Saved first, SplittableRandom seeds)
+      throws IOException, InterruptedException {
+    var served = new HashSet<Integer>();
+    var readers = new ArrayList<Future<Void>>();
     for (Saved current = first; !stopping; Thread.sleep(POLL)) {
+      for (int node : nodes.keySet()) {
+        if (served.add(node)) {
+          crowd.readersAt(node, seeds).forEach(reader -> readers.add(threads.submit(reader)));
+        }
+      }
       if (current.exchanges().get() >= EXCHANGES_PER_ROUND) {
         current = newRound();
         open(current.round());
         crowd.moveTo(current.round());
       }
     }
+    await(readers);
     return null;
   }
 
@@ -116,7 +133,8 @@ public final class Workload implements AutoCloseable {
     for (int tries = 0; ; tries++) {
       boolean lastChance = stopping;
       try {
-        round.open(tries % nodes.size());
+        List<Integer> ids = round.recorder().nodes();
+        round.open(ids.get(tries % ids.size()));
         return;
       } catch (IOException failure) {
         if (lastChance) {

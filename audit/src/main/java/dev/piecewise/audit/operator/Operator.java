@@ -39,14 +39,17 @@ public record Operator(Verbs verbs, List<String> target, Duration recovery) {
 
   /** The first status that is as wanted. If none is in time, that is a {@link Breach}. */
   public Status await(String complaint, Predicate<Status> wanted) throws InterruptedException {
-    Instant deadline = Instant.now().plus(recovery);
+    return within(recovery, wanted).orElseThrow(() -> overdue(complaint, ailments()));
+  }
+
+  /** The first status that is as wanted, if there is one in this time. */
+  public Optional<Status> within(Duration time, Predicate<Status> wanted)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(time);
     while (true) {
       Optional<Status> status = statusIfAny().filter(wanted);
-      if (status.isPresent()) {
-        return status.get();
-      }
-      if (Instant.now().isAfter(deadline)) {
-        throw overdue(complaint, ailments());
+      if (status.isPresent() || Instant.now().isAfter(deadline)) {
+        return status;
       }
       Thread.sleep(POLL);
     }

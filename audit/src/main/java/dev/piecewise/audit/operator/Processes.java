@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The processes of a local cluster, and their folders. */
 public final class Processes {
@@ -19,26 +20,36 @@ public final class Processes {
 
   private final Verbs verbs;
   private final Path folder;
-  private final List<Integer> ids;
+  private final Supplier<List<Integer>> ids;
   private final Map<String, String> environment;
 
   /** How much of each node's log has been read, or was there before. */
   private final Map<Integer, Long> readBytes = new HashMap<>();
 
   /** Nodes that it starts get this environment on top of ours. */
-  public Processes(Verbs verbs, Path folder, List<Integer> ids, Map<String, String> environment)
+  public Processes(
+      Verbs verbs, Path folder, Supplier<List<Integer>> ids, Map<String, String> environment)
       throws IOException {
     this.verbs = verbs;
     this.folder = folder.toRealPath();
-    this.ids = List.copyOf(ids);
+    this.ids = ids;
     this.environment = Map.copyOf(environment);
-    for (int node : ids) {
+    for (int node : ids()) {
       readBytes.put(node, Files.exists(log(node)) ? Files.size(log(node)) : 0);
     }
   }
 
   public List<Integer> ids() {
-    return ids;
+    return ids.get();
+  }
+
+  /** The description of the cluster that every node is started with. */
+  public Path configFile() {
+    return folder.resolve("cluster.json");
+  }
+
+  public boolean isRunning(int node) {
+    return find(node).isPresent();
   }
 
   public Path data(int node) {
@@ -83,6 +94,21 @@ public final class Processes {
     launch("start", Integer.toString(node));
   }
 
+  /** Returns whether it answers. A node that refuses to start has not broken down. */
+  public boolean tryToStart(int node) {
+    try {
+      start(node);
+      return true;
+    } catch (Breach _) {
+      return false;
+    }
+  }
+
+  /** Has one more node join, and returns when it answers. */
+  public void add() {
+    launch("add");
+  }
+
   /** Starts all that are stopped, and returns when every shard serves. */
   public void startAll() {
     launch("up");
@@ -90,7 +116,7 @@ public final class Processes {
 
   /** A {@link Breach} if some node is dead, or has logged an error since the last time. */
   public void requireSound() throws IOException {
-    for (int node : ids) {
+    for (int node : ids()) {
       List<String> news = news(node);
       Optional<String> error =
           news.stream()
@@ -107,7 +133,7 @@ public final class Processes {
 
   private List<String> news(int node) throws IOException {
     try (var in = Files.newInputStream(log(node))) {
-      in.skipNBytes(readBytes.get(node));
+      in.skipNBytes(readBytes.getOrDefault(node, 0L));
       String text = new String(in.readAllBytes(), UTF_8);
       String wholeLines = text.substring(0, text.lastIndexOf('\n') + 1);
       readBytes.merge(node, (long) wholeLines.getBytes(UTF_8).length, Long::sum);
@@ -115,7 +141,8 @@ public final class Processes {
     }
   }
 
-  private void launch(String... verb) {
+  /** One at a time, since each of these verbs locks the folder. */
+  private synchronized void launch(String... verb) {
     var words = new ArrayList<>(verbs.launcher());
     words.addAll(List.of(verb));
     words.addAll(List.of("--dir", folder.toString()));

@@ -159,7 +159,7 @@ final class Plot {
     }
     if (!report.changes().isEmpty()) {
       draw(
-          "<text x='%d' y='%d'>The strip shows splits (orange) and moves (blue).</text>",
+          "<text x='%d' y='%d'>The strip shows splits (orange) and other changes (blue).</text>",
           LEFT, BOTTOM + 52);
     }
   }

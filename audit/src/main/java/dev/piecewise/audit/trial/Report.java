@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * @param operations those that got an outcome under load: the history's, and the ledger's transfers
  * @param gaps why a run without violations is inconclusive
  * @param unavailable the kinds of fault that were left out, each with what it would take
- * @param changes the splits and moves that ran behind the faults
+ * @param changes the splits, moves and changes of membership that ran behind the faults
  * @param ledger null if the run was cut short
  */
 public record Report(
@@ -55,7 +55,7 @@ public record Report(
   public List<String> lines() {
     var lines = new ArrayList<String>();
     lines.add(
-        "%s: %,d operations and %d faults in %.0f s, with %d splits and moves behind them (seed %d)"
+        "%s: %,d operations and %d faults in %.0f s, with %d changes of placement behind them (seed %d)"
             .formatted(verdict, operations, faults.size(), seconds, changes.size(), seed));
     lines.add(
         "  history: %,d answered, %,d refused, %,d in doubt, %,d to read back; checked in %.1f s"

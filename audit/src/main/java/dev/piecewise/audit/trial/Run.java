@@ -10,7 +10,7 @@ import java.util.Map;
  * All that a run saw besides its history. It is saved too, so the run can be judged again.
  *
  * @param seconds how long the load went on
- * @param changes the splits and moves that ran behind the faults
+ * @param changes the splits, moves and changes of membership that ran behind the faults
  * @param unavailable the kinds of fault that were left out, each with what it would take
  * @param missed the kinds that found nothing to hit
  * @param ledger null if the run was cut short

@@ -14,6 +14,7 @@ import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
@@ -72,7 +73,9 @@ public final class Trial {
   /** Throws {@link IllegalArgumentException} if the plan cannot be carried out here. */
   public void run() throws IOException, InterruptedException {
     Status first = operator.await("some shards do not serve", Status::serves);
-    var cluster = new Cluster(first.clientAddresses(), slot -> first.ownerOf(slot).id());
+    var nodes = new Nodes(first);
+    var cluster =
+        new Cluster(List.copyOf(nodes.clients().values()), slot -> first.ownerOf(slot).id());
     var ledger = new Ledger(cluster, plan.accounts(), Ledger.ZIPF, plan.seed());
     ledger.openAccounts();
     int hottestSlot = Cluster.slotOf(ledger.hottestKey());
@@ -80,10 +83,12 @@ public final class Trial {
 
     clock = Stopwatch.start();
     try (var nemesis =
-        new Nemesis(operator, clock, localFolder, dossier.attic(), hottestSlot, plan.seed())) {
+        new Nemesis(
+            operator, nodes, clock, localFolder, dossier.attic(), hottestSlot, plan.seed())) {
       List<Fault> kinds = possibleFaults(nemesis);
+      nemesis.prepareBeforeLoad(kinds);
       Verdict verdict = null;
-      try (var workload = new Workload(cluster.nodes(), clock, history, operator.recovery())) {
+      try (var workload = new Workload(nodes.clients(), clock, history, operator.recovery())) {
         try (Load load =
             ledger.offer(Traffic.endless(plan.rate(), plan.warmUp()), this::noteWait)) {
           workload.start(plan.seed(), plan.crowds());
@@ -131,7 +136,7 @@ public final class Trial {
     awaitCommits(workload, COMMITS_FOR_EACH_FAULT);
     nemesis.prepareFor(kinds);
     if (plan.churns()) {
-      nemesis.startChurn();
+      nemesis.startChurn(kinds);
     }
     while (kinds.isEmpty() && Instant.now().isBefore(end)) {
       nemesis.idle();
@@ -171,16 +176,16 @@ public final class Trial {
       throws IOException, InterruptedException {
     Status status = operator.awaitWhole();
     operator.await("transactions are still in doubt", now -> now.inDoubt() == 0);
-    int nodes = status.nodes().size();
-    workload.readEverything(0);
-    workload.writeEverything(nodes - 1);
+    List<Integer> ids = status.ids();
+    workload.readEverything(ids.getFirst());
+    workload.writeEverything(ids.getLast());
     if (local.isEmpty() || status.holders().size() < 3) {
-      workload.readEverything(1 % nodes);
+      workload.readEverything(ids.get(1 % ids.size()));
       return;
     }
     for (int node : status.holders()) {
       local.get().kill(List.of(node));
-      workload.readEverything((node + 1) % nodes);
+      workload.readEverything(ids.get((ids.indexOf(node) + 1) % ids.size()));
       local.get().start(node);
       operator.awaitWhole();
     }

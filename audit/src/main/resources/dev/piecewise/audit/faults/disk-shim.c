@@ -1,6 +1,6 @@
 /*
- * Stands between a process and its disk (LD_PRELOAD), and makes some files slow, full or unable to
- * sync. It takes its orders from a file that the audit has mapped too: see DiskShim.java.
+ * Stands between a process and its disk (LD_PRELOAD), and makes some files slow, full, hung or unable
+ * to sync. It takes its orders from a file that the audit has mapped too: see DiskShim.java.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -15,7 +15,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { NONE, SLOW, FULL, FAILING_SYNC };
+enum { NONE, SLOW, FULL, FAILING_SYNC, HUNG };
 
 static struct orders {
   int32_t trouble;
@@ -51,14 +51,23 @@ static int fail(int error) {
   return -1;
 }
 
+/* A hung disk holds up each write and sync until the trouble ends, and then carries it out. */
+static void wait_while_hung(int file) {
+  if (hit(HUNG, file)) {
+    while (__atomic_load_n(&orders->trouble, __ATOMIC_ACQUIRE) == HUNG) usleep(10000);
+  }
+}
+
 /* The write that fills the disk gets half way, and later ones nowhere. */
 static int has_room(int file, size_t *count) {
+  wait_while_hung(file);
   int64_t hits = hit(FULL, file);
   if (hits == 1 && *count > 1) *count /= 2;
   return hits <= 1;
 }
 
 static int can_sync(int file) {
+  wait_while_hung(file);
   if (hit(SLOW, file)) usleep(orders->delay_micros);
   return !hit(FAILING_SYNC, file);
 }
@@ -87,9 +96,11 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
 }
 
 ssize_t writev(int file, const struct iovec *parts, int count) {
+  wait_while_hung(file);
   return hit(FULL, file) ? fail(ENOSPC) : REAL(writev)(file, parts, count);
 }
 
 int fallocate(int file, int mode, off_t at, off_t length) {
+  wait_while_hung(file);
   return hit(FULL, file) ? fail(ENOSPC) : REAL(fallocate)(file, mode, at, length);
 }

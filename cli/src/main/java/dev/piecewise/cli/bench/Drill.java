@@ -61,7 +61,7 @@ final class Drill {
     this.options = options;
     this.hottestSlot = Cluster.slotOf(hottestKey);
     this.progress = progress;
-    processes = new Processes(new OwnVerbs(), cluster.folder().path(), cluster.ids(), Map.of());
+    processes = new Processes(new OwnVerbs(), cluster.folder().path(), cluster::ids, Map.of());
     firewall =
         new Firewall(cluster.config().nodes().stream().map(it -> it.peer().resolve()).toList());
     if (options.blows.contains(Blow.CUT_OFF) && !Firewall.isAvailable()) {

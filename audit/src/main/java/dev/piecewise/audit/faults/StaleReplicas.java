@@ -1,0 +1,116 @@
+package dev.piecewise.audit.faults;
+
+import dev.piecewise.audit.operator.Operator;
+import dev.piecewise.audit.operator.Processes;
+import dev.piecewise.audit.operator.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Brings back all three former replicas of some shards, on folders from before the shards left
+ * them. The three nodes are drained by then, so no current replica of anything loses its disk.
+ */
+record StaleReplicas(Operator operator, Harm harm, Membership membership, int hottestSlot) {
+  /**
+   * Shards that are put on the three nodes besides the hottest, so that more keys would show it.
+   */
+  private static final int MORE_SHARDS = 2;
+
+  /** How long a restored node that is cut off gets to be called up, before the cut is lifted. */
+  private static final Duration WAIT_WHILE_CUT_OFF = Duration.ofSeconds(3);
+
+  /** Returns what it did. */
+  String inflict(Fault fault, Dice dice) throws IOException, InterruptedException {
+    membership.growTo(Membership.MOST_HOLDERS, dice);
+    Status status = operator.awaitWhole();
+    List<Integer> former = dice.shuffled(status.ownerOf(hottestSlot).replicas());
+    boolean withDirectory = !dice.oneIn(4);
+    gatherOn(former, status, withDirectory, dice);
+    harm.damage().backUpRunning(former);
+    carryOut(former.stream().map(node -> Change.drain(operator, node)).toList());
+    operator.awaitWhole();
+
+    boolean cutOff = fault == Fault.STALE_TOGETHER_CUT_OFF || fault == Fault.STALE_IN_TURN_CUT_OFF;
+    long dropped =
+        fault == Fault.STALE_TOGETHER || fault == Fault.STALE_TOGETHER_CUT_OFF
+            ? restoreTogether(former, cutOff, dice)
+            : restoreInTurn(former, cutOff, dice);
+    operator.awaitWhole();
+    carryOut(former.stream().map(node -> Change.undrain(operator, node)).toList());
+    return "nodes %s, %s the directory%s"
+        .formatted(
+            former,
+            withDirectory ? "with" : "not given",
+            cutOff ? ": %,d packets dropped".formatted(Miss.unlessAny(dropped, "packets")) : "");
+  }
+
+  private void gatherOn(List<Integer> former, Status status, boolean withDirectory, Dice dice)
+      throws InterruptedException {
+    var moves = new ArrayList<Change>();
+    dice.shuffled(status.shards()).stream()
+        .filter(shard -> !shard.replicas().containsAll(former))
+        .limit(MORE_SHARDS)
+        .forEach(shard -> moves.add(Change.moveTo(operator, shard, dice.shuffled(former))));
+    if (withDirectory) {
+      moves.add(Change.moveDirectory(operator, former));
+    }
+    carryOut(moves);
+    operator.awaitWhole();
+  }
+
+  /** All at once, so that no replica goes to a node that is about to be drained. */
+  private static void carryOut(List<Change> changes) throws InterruptedException {
+    changes.forEach(Change::begin);
+    for (Change change : changes) {
+      change.finishAndShow();
+    }
+  }
+
+  private long restoreTogether(List<Integer> former, boolean cutOff, Dice dice)
+      throws IOException, InterruptedException {
+    Processes processes = harm.processes();
+    processes.kill(former);
+    for (int node : former) {
+      harm.damage().restore(node);
+    }
+    if (cutOff) {
+      harm.firewall().cutOff(former);
+    }
+    // It returns only when the nodes have caught up, which a cut prevents.
+    var starting = Background.run(processes::startAll);
+    operator.await(
+        "the restored nodes do not answer",
+        now -> starting.isDone() || former.stream().noneMatch(now::isDown));
+    dice.hold(3_000, 5_000);
+    long dropped = harm.firewall().heal();
+    starting.await();
+    return dropped;
+  }
+
+  /** Follows the documented rule: the next folder only when the status finds nothing wrong. */
+  private long restoreInTurn(List<Integer> former, boolean cutOff, Dice dice)
+      throws IOException, InterruptedException {
+    long dropped = 0;
+    if (cutOff) {
+      harm.firewall().cutOff(former);
+    }
+    for (int node : former) {
+      Optional<Status> whole = operator.within(WAIT_WHILE_CUT_OFF, Status::isWhole);
+      if (whole.isEmpty()) {
+        dropped += harm.firewall().heal();
+        operator.awaitWhole();
+        if (cutOff) {
+          harm.firewall().cutOff(former);
+        }
+      }
+      harm.processes().kill(List.of(node));
+      harm.damage().restore(node);
+      harm.processes().start(node);
+    }
+    dice.hold(3_000, 5_000);
+    return dropped + harm.firewall().heal();
+  }
+}
