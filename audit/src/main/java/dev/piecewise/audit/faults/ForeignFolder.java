@@ -113,20 +113,20 @@ final class ForeignFolder {
     Vandal.replace(own, data);
     Vandal.replace(data, data(node));
 
-    var starting = new Background<>(() -> processes.tryToStart(node));
-    Instant end = Instant.now().plus(EXPOSURE);
-    while (Instant.now().isBefore(end) && (!starting.isDone() || processes.isRunning(node))) {
-      for (int asked : nodes.ids()) {
-        lookForForeignKeys(asked, node);
+    Path file = Files.writeString(folder.resolve("description.json"), Json.write(description()));
+    Process process = processes.runNode(node, file);
+    String fate;
+    try {
+      Instant end = Instant.now().plus(EXPOSURE);
+      while (Instant.now().isBefore(end) && !process.waitFor(POLL)) {
+        for (int asked : nodes.ids()) {
+          lookForForeignKeys(asked, node);
+        }
       }
-      Thread.sleep(POLL);
+      fate = process.isAlive() ? "ran" : "exited with " + process.exitValue();
+    } finally {
+      process.destroyForcibly().waitFor();
     }
-    String fate =
-        processes.isRunning(node) ? "was " + operator.status().node(node).state() : "stopped";
-    do {
-      processes.kill(List.of(node));
-      Thread.sleep(POLL);
-    } while (!starting.isDone() || processes.isRunning(node));
 
     boolean getsItsOwn = dice.oneIn(2);
     if (getsItsOwn) {
@@ -178,9 +178,15 @@ final class ForeignFolder {
     }
   }
 
-  /** The audited cluster's description as it was at its founding, but for the ports. */
+  /** The audited cluster as its operator would describe it: without the id of its founding. */
+  private ObjectNode description() throws IOException {
+    return Json.read(Files.readString(processes.configFile()), ObjectNode.class)
+        .without("founding");
+  }
+
+  /** The description as it was at the founding, but for the ports. */
   private ObjectNode configOnOtherPorts() throws IOException {
-    var config = Json.read(Files.readString(processes.configFile()), ObjectNode.class);
+    ObjectNode config = description();
     var members = (ArrayNode) config.get("nodes");
     members.removeIf(member -> member.path("joined").asBoolean());
     int shift = 1_000;
@@ -188,6 +194,7 @@ final class ForeignFolder {
       shift += 1_000;
     }
     for (JsonNode member : members) {
+      ((ObjectNode) member).remove("removed");
       for (String field : List.of("client", "peer")) {
         InetSocketAddress address = shifted(member.get(field), shift);
         ((ObjectNode) member).put(field, address.getHostString() + ":" + address.getPort());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 /** The processes of a local cluster, and their folders. */
 public final class Processes {
   private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration LONGEST_LOCK = Duration.ofMinutes(1);
 
   private final Verbs verbs;
   private final Path folder;
@@ -46,10 +48,6 @@ public final class Processes {
   /** The description of the cluster that every node is started with. */
   public Path configFile() {
     return folder.resolve("cluster.json");
-  }
-
-  public boolean isRunning(int node) {
-    return find(node).isPresent();
   }
 
   public Path data(int node) {
@@ -94,14 +92,19 @@ public final class Processes {
     launch("start", Integer.toString(node));
   }
 
-  /** Returns whether it answers. A node that refuses to start has not broken down. */
-  public boolean tryToStart(int node) {
-    try {
-      start(node);
-      return true;
-    } catch (Breach _) {
-      return false;
-    }
+  /**
+   * Runs a stopped node as a real machine would, from a description of its own. The caller must end
+   * the process, which also ends with this one.
+   */
+  public Process runNode(int node, Path description) throws IOException {
+    var words = new ArrayList<>(verbs.launcher());
+    words.addAll(
+        List.of("node", "--id=" + node, "--data=" + data(node), "--config=" + description));
+    words.add("--until-end-of-input");
+    return new ProcessBuilder(words)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()))
+        .start();
   }
 
   /** Has one more node join, and returns when it answers. */
@@ -141,15 +144,22 @@ public final class Processes {
     }
   }
 
-  /** One at a time, since each of these verbs locks the folder. */
-  private synchronized void launch(String... verb) {
+  /** It tries again for as long as a change of membership has the folder locked. */
+  private void launch(String... verb) {
     var words = new ArrayList<>(verbs.launcher());
     words.addAll(List.of(verb));
     words.addAll(List.of("--dir", folder.toString()));
-    try {
-      Shell.run(words, environment);
-    } catch (IOException failure) {
-      throw new Breach(BREAKDOWN, String.join(" ", verb) + " failed: " + failure.getMessage());
+    Instant deadline = Instant.now().plus(LONGEST_LOCK);
+    while (true) {
+      try {
+        Shell.run(words, environment);
+        return;
+      } catch (IOException failure) {
+        if (!failure.getMessage().contains("is in use by another")
+            || Instant.now().isAfter(deadline)) {
+          throw new Breach(BREAKDOWN, String.join(" ", verb) + " failed: " + failure.getMessage());
+        }
+      }
     }
   }
 
