@@ -1,6 +1,7 @@
 package dev.piecewise.audit.faults;
 
 import static dev.piecewise.audit.history.Violation.Kind.FOREIGN_DATA;
+import static dev.piecewise.audit.history.Violation.Kind.WRONG_STATUS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -29,7 +30,8 @@ import java.util.stream.IntStream;
 
 /**
  * Starts one node on its folder from another cluster that has the same name, shards and founders.
- * The node may refuse to start. Whatever it does, no client may ever see that cluster's keys.
+ * The node may refuse to start. It may never be called up, and no client may ever see that
+ * cluster's keys.
  */
 final class ForeignFolder {
   private static final List<String> KEYS =
@@ -41,8 +43,8 @@ final class ForeignFolder {
   private static final int SAVE_EVERY = 50;
   private static final Duration TIME_TO_SAVE = Duration.ofSeconds(3);
 
-  /** Long enough for a node that is accepted to catch up, and be handed the lead of its shards. */
-  private static final Duration EXPOSURE = Duration.ofSeconds(10);
+  /** Long enough for a node that is accepted to start, catch up and lead its shards again. */
+  private static final Duration EXPOSURE = Duration.ofSeconds(15);
 
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(100);
@@ -116,12 +118,14 @@ final class ForeignFolder {
     Path file = Files.writeString(folder.resolve("description.json"), Json.write(description()));
     Process process = processes.runNode(node, file);
     String fate;
+    boolean accepted = false;
     try {
       Instant end = Instant.now().plus(EXPOSURE);
       while (Instant.now().isBefore(end) && !process.waitFor(POLL)) {
         for (int asked : nodes.ids()) {
           lookForForeignKeys(asked, node);
         }
+        accepted |= operator.status().isUp(node);
       }
       fate = process.isAlive() ? "ran" : "exited with " + process.exitValue();
     } finally {
@@ -140,6 +144,9 @@ final class ForeignFolder {
       for (String key : KEYS) {
         requireAbsent(key, courier.call(List.of("GET", key)), "once it was gone", node);
       }
+    }
+    if (accepted) {
+      throw new Breach(WRONG_STATUS, "node " + node + " was called up on another cluster's folder");
     }
     return "node %d %s, and then got %s folder"
         .formatted(node, fate, getsItsOwn ? "its own" : "an empty");

@@ -187,16 +187,19 @@ public final class Nemesis implements AutoCloseable {
   }
 
   /**
-   * The change whose turn it is, behind one fault in four. A fault that restarts several nodes gets
-   * only a drain: it would wait for the other verbs, which lock the folder, as they waited for it.
+   * The change whose turn it is, until each has had one, and then behind one fault in eight. A
+   * fault that restarts several nodes gets only a drain: it would wait for the other verbs, which
+   * lock the folder, as they waited for it.
    */
   private Optional<Fault> membershipChangeBehind(Fault fault, Dice own) {
-    if (behindFaults.isEmpty() || fault.means() == Means.FILES || !own.oneIn(4)) {
+    if (behindFaults.isEmpty()
+        || fault.means() == Means.FILES
+        || (membershipChanges.size() >= behindFaults.size() && !own.oneIn(8))) {
       return Optional.empty();
     }
     boolean restartsSeveral =
         fault == Fault.KILL_TWO || fault == Fault.KILL_ALL || fault == Fault.FAILING_SYNC_ALL;
-    return behindFaults.stream().filter(it -> it == Fault.DRAIN || !restartsSeveral).findFirst();
+    return behindFaults.stream().findFirst().filter(it -> it == Fault.DRAIN || !restartsSeveral);
   }
 
   private Event hurtDuring(Fault change, Fault fault, Dice own)

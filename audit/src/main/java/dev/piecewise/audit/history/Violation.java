@@ -37,7 +37,9 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     UNSYNCED_WRITE,
     /** A client was shown a key that was written only to another cluster. */
     FOREIGN_DATA,
-    /** The status called a node up, or its shard healthy, long after its disk had hung. */
+    /**
+     * The status counted a node whose disk had long hung, or whose folder was another cluster's.
+     */
     WRONG_STATUS,
     /** Something did not serve, heal or finish in time, although no fault stood in its way. */
     UNAVAILABLE,

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
  * run that fails leaves its history, its report and the nodes' folders behind.
  */
 class PromisesTest {
+  /** Elsewhere the faults that take nftables or a C compiler are left out if those are missing. */
+  private static final boolean IN_CI = "true".equals(System.getenv("CI"));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
@@ -29,12 +31,18 @@ class PromisesTest {
   @Test
   void clientsSeeEveryPromiseKeptWhileNodesFail() throws Exception {
     Report report = audit();
+    if (IN_CI) {
+      assertThat(report.unavailable()).as("the faults that were left out").isEmpty();
+    }
     assertThat(report.faults().stream().map(Event::kind))
         .containsAll(
             Arrays.stream(Fault.values())
                 .map(Fault::toString)
                 .filter(kind -> !report.unavailable().containsKey(kind))
                 .toList());
+    assertThat(report.changes().stream().map(Event::kind))
+        .as("what went on behind the faults")
+        .contains("join", "drain", "remove");
     assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
   }
 
@@ -43,7 +51,9 @@ class PromisesTest {
   void andWhenEveryShardIsOnTheSameThreeNodes() throws Exception {
     String faults =
         "kill,kill-two,kill-all,pause,pause-all,stutter,erased-folder,older-folder"
-            + (Firewall.isAvailable() ? ",cut-off,cut-incoming,cut-outgoing,cut-one-link" : "");
+            + (IN_CI || Firewall.isAvailable()
+                ? ",cut-off,cut-incoming,cut-outgoing,cut-one-link"
+                : "");
     audit("--nodes=3", "--faults=" + faults);
   }
 
