@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.NameResolver;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.Bootstrap;
 import dev.piecewise.store.server.node.Cargo;
@@ -107,6 +108,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    NameResolver.shortenJvmCache();
     Joining joining = description.joining;
     if (joining == null ? givenId == null : givenId != null || found) {
       throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");

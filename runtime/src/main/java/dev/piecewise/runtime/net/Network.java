@@ -83,6 +83,7 @@ public final class Network implements AutoCloseable {
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
+  private final NameResolver resolver = new NameResolver();
   private CausalClock clock = CausalClock.NONE;
   private String details = "";
   private boolean flushScheduled;
@@ -153,7 +154,9 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  /** Says where a node listens. */
+  /**
+   * Says where a node listens. A host name is looked up again whenever the node cannot be reached.
+   */
   public void meet(int node, InetSocketAddress address) {
     change(node, peer -> peer.moveTo(address));
   }
@@ -179,6 +182,10 @@ public final class Network implements AutoCloseable {
   public void close() {
     loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     peers.values().forEach(Peer::dropWaiting);
+  }
+
+  NameResolver resolver() {
+    return resolver;
   }
 
   Crowd crowd() {

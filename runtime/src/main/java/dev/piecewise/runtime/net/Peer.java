@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Another node: the connection to it, what waits to be sent there, and whether it seems alive.
@@ -33,6 +34,9 @@ final class Peer {
   /** Likewise for a dial that nothing has answered, which TCP would repeat only after a second. */
   private static final int REDIAL_TICKS = 12;
 
+  /** The least time between two lookups of the peer's name. */
+  private static final int LOOKUP_TICKS = 20;
+
   private final Network network;
   private final int node;
   private final int suspicionTicks;
@@ -40,7 +44,8 @@ final class Peer {
   private final AtomicInteger watchers = new AtomicInteger();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final List<ByteBuf> waiting = new ArrayList<>();
-  private volatile InetSocketAddress address;
+  private final AtomicReference<InetSocketAddress> address = new AtomicReference<>();
+  private volatile boolean lookingUp;
   private volatile boolean suspected;
 
   /** Has finished its handshake. */
@@ -54,6 +59,7 @@ final class Peer {
 
   private boolean sentSinceHeard;
   private int quietTicks;
+  private int ticksUntilLookup;
 
   /** Since the ping or dial that has had no answer; 0 if there is none. */
   private int unansweredTicks;
@@ -70,7 +76,7 @@ final class Peer {
   }
 
   void moveTo(InetSocketAddress newAddress) {
-    address = newAddress;
+    address.set(newAddress);
   }
 
   void addWatchers(int change) {
@@ -78,12 +84,12 @@ final class Peer {
   }
 
   boolean hasAddress() {
-    return address != null;
+    return address.get() != null;
   }
 
   /** Whether nothing is known, wanted or open. Hellos and messages may name any number of nodes. */
   boolean isForgettable() {
-    return address == null && watchers.get() == 0 && current == null && waiting.isEmpty();
+    return !hasAddress() && watchers.get() == 0 && current == null && waiting.isEmpty();
   }
 
   /** A node dials from its own address. It may have moved, but not while it answers at the old. */
@@ -92,9 +98,9 @@ final class Peer {
   }
 
   private boolean isAtHome(Channel channel) {
-    return address != null
+    return hasAddress()
         && channel.remoteAddress() instanceof InetSocketAddress remote
-        && remote.getAddress().equals(address.getAddress());
+        && remote.getAddress().equals(address.get().getAddress());
   }
 
   boolean isSuspected() {
@@ -174,6 +180,7 @@ final class Peer {
     boolean wanted = watchers.get() > 0 || sentSinceHeard;
     Channel channel = current != null ? current : dialling;
     quietTicks++;
+    ticksUntilLookup = Math.max(0, ticksUntilLookup - 1);
     patience.tick();
     if (channel == null) {
       if (wanted) {
@@ -195,7 +202,9 @@ final class Peer {
   }
 
   private void dial() {
-    Channel channel = address == null ? null : network.dial(this, address);
+    InetSocketAddress target = address.get();
+    // Netty would look an unresolved name up on this thread.
+    Channel channel = target == null || target.isUnresolved() ? null : network.dial(this, target);
     // There may be no socket to be had, if clients hold every file descriptor.
     if (channel == null || !channel.isOpen()) {
       giveUp();
@@ -228,7 +237,28 @@ final class Peer {
     waiting.clear();
   }
 
+  /** The name may now be another machine's. If the lookup fails, the last address stays in use. */
+  private void lookUpAgain() {
+    InetSocketAddress known = address.get();
+    if (known == null || !NameResolver.isNamed(known) || lookingUp || ticksUntilLookup > 0) {
+      return;
+    }
+    lookingUp = true;
+    ticksUntilLookup = LOOKUP_TICKS;
+    network
+        .resolver()
+        .lookUp(
+            known,
+            found -> {
+              if (!found.isUnresolved()) {
+                address.compareAndSet(known, found);
+              }
+              lookingUp = false;
+            });
+  }
+
   private void giveUp() {
+    lookUpAgain();
     dropWaiting();
     sentSinceHeard = false;
     if (!suspected) {
