@@ -10,8 +10,7 @@ from a peer, and cheap: a command is encoded five times and decoded twice on its
 | **The Protocol Buffers wire format, with the schema derived from the records** | Chosen. Only this one was built |
 
 Nested values are *groups*, which end with a tag. A length in front would need a second pass to measure each value. A type is known by a
-hash of its name, so registering types in another order changes nothing, and a clash stops the start. Renaming or moving a record is therefore a
-change of format. `Codec.schema()` lists every fact that the bytes depend on, and `breaks` compares it with a pinned list.
+number, which was at first a hash of its name and is now [explicit](type-numbers.md). `Codec.schema()` lists every fact that the bytes depend on, and `breaks` compares it with a pinned list.
 
 **Speed.** In the first cluster profile, encoding alone was about an eighth of a node's samples, much of it in boxing, dispatch and hash lookups.
 Each record's fields are now joined into one method handle, which the JIT compiler treats as generated code.

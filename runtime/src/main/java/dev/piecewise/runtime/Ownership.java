@@ -25,7 +25,8 @@ import java.util.zip.CRC32C;
  */
 public record Ownership(Path folder, String owner) {
   private static final List<String> FILES = List.of("owner", "owner.copy");
-  private static final String FORMAT = "format 3, ";
+  private static final String FORMAT_NAME = "format 3";
+  private static final String FORMAT = FORMAT_NAME + ", ";
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
   private static final int MOST_BYTES = 8 << 10;
 
@@ -82,7 +83,9 @@ public record Ownership(Path folder, String owner) {
     }
     for (String claim : claims) {
       if (!claim.startsWith(FORMAT)) {
-        throw new StartRefused(folder + " is in a format that this version cannot read.");
+        throw new StartRefused(
+            "%s is in %s, and this version reads only %s."
+                .formatted(folder, claim.split(",", 2)[0], FORMAT_NAME));
       }
       String other = claim.substring(FORMAT.length());
       if (!other.equals(owner)) {

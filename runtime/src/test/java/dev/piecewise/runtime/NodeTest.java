@@ -133,8 +133,10 @@ class NodeTest {
     assertRefused(stage.settings("cluster", 1, "node0"), "belongs to node 0");
     Files.writeString(folder.resolve("node0/log/0000000000000000.log"), "nonsense");
     assertRefused(stage.settings(0), "is damaged");
-    Files.writeString(folder.resolve("node0/owner"), "[a8706f3e] format 3 [a8706f3e]\n");
-    assertRefused(stage.settings(0), "format");
+    Files.writeString(
+        folder.resolve("node0/owner"),
+        "[bc282c56] format 2, node 0 of cluster cluster [bc282c56]\n");
+    assertRefused(stage.settings(0), "is in format 2, and this version reads only format 3");
     Files.writeString(folder.resolve("node0/owner"), "nonsense");
     Files.delete(folder.resolve("node0/owner.copy"));
     assertRefused(stage.settings(0), "no readable file named owner");

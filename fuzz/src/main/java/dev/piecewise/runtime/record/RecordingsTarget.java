@@ -37,6 +37,8 @@ public final class RecordingsTarget implements Target {
     head.putLong(Head.Field.WRITTEN.ordinal() * Long.BYTES, records.length);
     head.putLong(Head.Field.DRAINED.ordinal() * Long.BYTES, records.length);
     head.put(pieces.getFirst());
+    // With another version, nothing else would be read.
+    head.putLong(Head.Field.FORMAT.ordinal() * Long.BYTES, Head.FORMAT_VERSION);
 
     Path folder = Scratch.folder();
     Path life = Files.createDirectory(folder.resolve("life-1"));

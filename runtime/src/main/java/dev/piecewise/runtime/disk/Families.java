@@ -2,10 +2,10 @@ package dev.piecewise.runtime.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,26 +14,29 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * An open RocksDB, with a column family for each machine that has stored something. So each
  * machine's rows are flushed and merged by themselves, in small jobs that need little spare disk.
  */
 final class Families implements AutoCloseable {
-  private static final String SHARED = new String(RocksDB.DEFAULT_COLUMN_FAMILY, UTF_8);
+  private static final String DEFAULT = new String(RocksDB.DEFAULT_COLUMN_FAMILY, UTF_8);
 
-  /** In the shared family, this ended the owner's name at the start of each key. */
-  private static final byte NAME_END = (byte) 0xff;
+  /** The format's version is the name of an empty family, which the manifest's checksums cover. */
+  private static final String FORMAT = "table format 1";
 
   final RocksDB database;
   final RocksOptions options;
 
   private final Map<String, ColumnFamilyHandle> byOwner = new ConcurrentHashMap<>();
 
-  Families(Path folder, RocksOptions options) throws RocksDBException {
+  Families(Path folder, RocksOptions options) throws RocksDBException, IOException {
     this.options = options;
     List<String> names = namesIn(folder);
+    if (names.size() > 1 && !names.contains(FORMAT)) {
+      throw new IOException(
+          folder + " is not in " + FORMAT + ", the only one that this version reads");
+    }
     var handles = new ArrayList<ColumnFamilyHandle>();
     database =
         RocksDB.open(
@@ -45,7 +48,7 @@ final class Families implements AutoCloseable {
       byOwner.put(names.get(i), handles.get(i));
     }
     try {
-      separateSharedRows();
+      findOrMake(FORMAT);
     } catch (RocksDBException e) {
       database.close();
       throw e;
@@ -54,10 +57,10 @@ final class Families implements AutoCloseable {
 
   private static List<String> namesIn(Path folder) throws RocksDBException {
     if (Files.notExists(folder.resolve("CURRENT"))) {
-      return List.of(SHARED);
+      return List.of(DEFAULT);
     }
     try (var plain = new Options()) {
-      var names = new ArrayList<>(List.of(SHARED));
+      var names = new ArrayList<>(List.of(DEFAULT));
       for (byte[] name : RocksDB.listColumnFamilies(plain, folder.toString())) {
         names.add(new String(name, UTF_8));
       }
@@ -92,33 +95,6 @@ final class Families implements AutoCloseable {
 
   private ColumnFamilyDescriptor describe(String owner) {
     return new ColumnFamilyDescriptor(owner.getBytes(UTF_8), options.familyOf(owner));
-  }
-
-  /** Earlier versions kept all the machines in one family. After a crash this just starts again. */
-  private void separateSharedRows() throws RocksDBException {
-    boolean any = false;
-    try (RocksIterator rows = database.newIterator()) {
-      for (rows.seekToFirst(); rows.isValid(); rows.next()) {
-        byte[] key = rows.key();
-        int end = 0;
-        while (key[end] != NAME_END) {
-          end++;
-        }
-        database.put(
-            findOrMake(new String(key, 0, end, UTF_8)),
-            options.writing,
-            Arrays.copyOfRange(key, end + 1, key.length),
-            rows.value());
-        any = true;
-      }
-      rows.status();
-    }
-    if (any) {
-      flush(all());
-      database.deleteRange(options.writing, new byte[0], new byte[] {NAME_END});
-      flush(all());
-      database.compactRange();
-    }
   }
 
   @Override

@@ -86,6 +86,9 @@ public final class RocksStore implements DiskStore {
     } catch (RocksDBException e) {
       options.close();
       throw failure(e);
+    } catch (IOException e) {
+      options.close();
+      throw e;
     }
     database = families.database;
     spiller = new Spiller(memtableBytes, onFailure);

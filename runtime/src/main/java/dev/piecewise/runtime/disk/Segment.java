@@ -30,7 +30,7 @@ final class Segment {
   static final int PAGE_BYTES = 4096;
   static final int BLOCK_HEADER_BYTES = 24;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 32;
   private static final int CHECKSUM_AT = 8;
   private static final int LENGTH_AT = 12;
@@ -86,9 +86,15 @@ final class Segment {
       file.close();
       throw new DamagedDisk(path + " has a damaged header");
     }
-    if (header.getInt() != FORMAT_VERSION) {
+    int version = header.getInt();
+    if (version != FORMAT_VERSION) {
       file.close();
-      throw new IOException(path + " is in a format that this version cannot read");
+      throw new IOException(
+          path
+              + " is in log format "
+              + version
+              + ", and this version reads only "
+              + FORMAT_VERSION);
     }
     return new Segment(file, header.getLong(), header.getLong(), header.getLong());
   }

@@ -24,7 +24,9 @@ final class Head {
     /** Those of them that are in the file of records too. */
     DRAINED,
     /** The ordinal of a {@link Ending}. */
-    ENDING
+    ENDING,
+    /** The {@link #FORMAT_VERSION} of this head, the records and the starting rows. */
+    FORMAT
   }
 
   /** Why the records stop. */
@@ -43,6 +45,7 @@ final class Head {
     }
   }
 
+  static final int FORMAT_VERSION = 1;
   static final int MOST_NODES = 4096;
   private static final int HEARD = 32;
   static final int BYTES = (HEARD + MOST_NODES) * Long.BYTES;

@@ -49,6 +49,11 @@ final class Life {
     this.folder = folder;
     try (FileChannel file = FileChannel.open(folder.resolve("head"))) {
       var head = new Head(file, FileChannel.MapMode.READ_ONLY);
+      if (head.get(Field.FORMAT) != Head.FORMAT_VERSION) {
+        throw new IOException(
+            "it is in recording format %d, and this version reads only %d"
+                .formatted(head.get(Field.FORMAT), Head.FORMAT_VERSION));
+      }
       running = isLocked(file);
       node = (int) head.get(Field.NODE);
       id = head.get(Field.LIFE);

@@ -60,6 +60,7 @@ public final class Recorder implements CausalClock, AutoCloseable {
     // A life has its name only once its head is filled in, so a kill cannot leave half of one.
     Path draft = Files.createDirectories(scope.folder().resolve("beginning"));
     try (var beginning = new Ring(draft)) {
+      beginning.head.set(Field.FORMAT, Head.FORMAT_VERSION);
       beginning.head.set(Field.NODE, node);
       beginning.head.set(Field.LIFE, life);
       beginning.head.set(Field.BOOT, boot());

@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.RocksDB;
 
 /** Rows that are in a {@link RocksStore} before any machine has written there. */
@@ -50,22 +52,15 @@ class FirstRowsTest {
   }
 
   @Test
-  void rowsFromWhenAllSharedOneFamilyGoToTheirOwnersOnce() throws Exception {
-    open().close();
+  void aTableInAnotherFormatIsRefusedAndNotTakenForDamage() throws Exception {
+    RocksStore.loadLibrary(folder);
     try (var old = RocksDB.open(folder.toString())) {
-      for (String owner : List.of("a", "ab")) {
-        old.put(Bytes.of(owner).concat(END).concat(Bytes.of("key")).unwrap(), CODEC.encode(owner));
-      }
+      old.createColumnFamily(new ColumnFamilyDescriptor(Bytes.of("owner").unwrap())).close();
     }
-    try (DiskStore store = open()) {
-      assertThat(store.disk("a", _ -> {}).get(Bytes.of("key"))).isEqualTo("a");
-      store.disk("a", _ -> {}).put(Bytes.of("key"), "later");
-    }
-    try (DiskStore store = open()) {
-      assertThat(store.disk("a", _ -> {}).get(Bytes.of("key"))).isEqualTo("later");
-      assertThat(rowsOf(store.disk("ab", _ -> {})))
-          .containsExactly(new Disk.Row(Bytes.of("key"), "ab"));
-    }
+
+    assertThatThrownBy(this::open)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("is not in table format 1");
   }
 
   private DiskStore open() throws IOException {
