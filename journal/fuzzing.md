@@ -2,7 +2,7 @@
 
 **Problem.** The decoders had been given randomly damaged copies of a few good inputs. That never gets far past a checksum, and nothing said how much of a parser it reached.
 
-**How.** `./piecewise fuzz` runs Jazzer on thirteen targets. They are a module of their own, so that no node has the fuzzer on its class path, and each is in its parser's package,
+**How.** `./piecewise fuzz` runs Jazzer on fourteen targets. They are a module of their own, so that no node has the fuzzer on its class path, and each is in its parser's package,
 so that nothing was made public for it. A target takes plain bytes, which lets the tests replay the corpus without Jazzer.
 
 - **The target seals its input.** A fuzzer does not find a CRC, so frames, blocks, traces and records are also tried under a good checksum.

@@ -11,6 +11,7 @@ import dev.piecewise.runtime.record.RecordingsTarget;
 import dev.piecewise.store.server.command.CommandsTarget;
 import dev.piecewise.store.server.node.ChangesTarget;
 import dev.piecewise.store.server.node.ConfigTarget;
+import dev.piecewise.store.server.node.InquiriesTarget;
 import dev.piecewise.store.server.node.ValuesTarget;
 import dev.piecewise.store.server.resp.RequestsTarget;
 import java.util.Locale;
@@ -23,6 +24,7 @@ public enum Parser {
   CHANGES(ChangesTarget::new),
   REPLIES(RepliesTarget::new),
   FRAMES(FramesTarget::new),
+  INQUIRIES(InquiriesTarget::new),
   VALUES(ValuesTarget::new),
   SEGMENTS(SegmentsTarget::new),
   TABLES(TablesTarget::new),

@@ -30,7 +30,7 @@ public final class Inquiry {
     }
 
     /** Empty unless the frame is an answer in this version's format. */
-    static Optional<Answer> read(ByteBuf frame) {
+    public static Optional<Answer> read(ByteBuf frame) {
       if (frame.readableBytes() <= 2 * Integer.BYTES
           || frame.readByte() != Frames.INQUIRY_ANSWER
           || frame.readInt() != Hello.FORMAT_VERSION) {

@@ -99,7 +99,7 @@ public final class Bootstrap {
   /**
    * If too few nodes had answered when this one started, goes on asking until enough have.
    *
-   * @throws StartRefused if most of them turn out to belong to another founding
+   * @throws StartRefused if half of them turn out to belong to another founding
    */
   public void awaitConfirmation(BooleanSupplier cancelled) throws InterruptedException {
     while (unconfirmed.isPresent() && !cancelled.getAsBoolean()) {

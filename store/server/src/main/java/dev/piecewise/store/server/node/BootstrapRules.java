@@ -18,8 +18,8 @@ import java.util.function.Predicate;
  *       from an earlier founding can never take a new cluster over.
  *   <li>An unbound folder binds itself to the founding that most nodes belong to, once the nodes
  *       that are silent could not change that.
- *   <li>A node stops if most nodes belong to something else. This only makes the mistake plain: it
- *       is the handshake that keeps two foundings apart.
+ *   <li>A node stops if half of the nodes or more belong to something else. This only makes the
+ *       mistake plain: it is the handshake that keeps two foundings apart.
  * </ul>
  *
  * @param nodes the id of every node that has not been removed
@@ -34,7 +34,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
   /** Nothing can be concluded yet. */
   record Undecided(String reason) implements Decision {}
 
-  /** The folder is not of the cluster that most nodes belong to. */
+  /** The folder's founding cannot be that of most nodes. */
   record Refuse(String reason) implements Decision {}
 
   /** {@code answers} has each node that answered, and always this one. */
@@ -80,7 +80,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
     // A node that has lost its list of nonces says nothing about this folder.
     List<Integer> foreign =
         those(answers, other -> other instanceof Bound bound && !bound.nonces().isEmpty());
-    if (isMost(foreign)) {
+    if (isAtLeastHalf(foreign)) {
       return new Refuse(
           ("was prepared by --found, but nodes %s belong to a cluster that was founded without it."
                   + " To make this node a member of that cluster, start it on an empty folder")
@@ -116,14 +116,14 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
 
   private Decision confirm(Bound own, Map<Integer, Affiliation> answers) {
     List<Integer> rivals = those(answers, other -> isRival(own, other));
-    if (isMost(rivals)) {
+    if (isAtLeastHalf(rivals)) {
       return new Refuse(
           ("is from another founding of this cluster (%s) than the folders of nodes %s. Give this"
                   + " node its own folder or an empty one. If this folder is the right one, replace"
                   + " theirs instead")
               .formatted(own.founding().id(), rivals));
     }
-    return 2 * members(own, answers).size() >= nodes.size()
+    return 2 * members(own, answers).size() > nodes.size()
         ? new Accept(own)
         : new Undecided("too few nodes have confirmed its founding");
   }
@@ -160,7 +160,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
         .toList();
   }
 
-  private boolean isMost(List<Integer> some) {
-    return 2 * some.size() > nodes.size();
+  private boolean isAtLeastHalf(List<Integer> some) {
+    return 2 * some.size() >= nodes.size();
   }
 }

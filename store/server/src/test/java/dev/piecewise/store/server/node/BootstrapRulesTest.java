@@ -1,0 +1,152 @@
+package dev.piecewise.store.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.node.Affiliation.Bound;
+import dev.piecewise.store.server.node.Affiliation.Prepared;
+import dev.piecewise.store.server.node.Affiliation.Unbound;
+import dev.piecewise.store.server.node.BootstrapRules.Accept;
+import dev.piecewise.store.server.node.BootstrapRules.Decision;
+import dev.piecewise.store.server.node.BootstrapRules.Refuse;
+import dev.piecewise.store.server.node.BootstrapRules.Undecided;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Starts four founders on every mix of folders, and has them poll in every order, with every set of
+ * silent peers. A crash needs no step of its own, since a node keeps nothing but its folder.
+ */
+class BootstrapRulesTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2, 3);
+  private static final int EVERYONE = (1 << NODES.size()) - 1;
+  private static final Bound EARLIER = boundTo('a');
+  private static final Bound OTHER = boundTo('b');
+
+  private static Prepared prepared(char founding, int node) {
+    return new Prepared(new Founding(String.valueOf(founding).repeat(15) + node, 60));
+  }
+
+  private static Bound boundTo(char founding) {
+    return new Bound(
+        new Founding(String.valueOf(founding).repeat(16), 60),
+        NODES.stream().map(node -> prepared(founding, node).proposal().id()).toList());
+  }
+
+  /** {@code heard} has a bit for each node that answers. */
+  private static Decision decide(int node, List<Affiliation> folders, int heard) {
+    var answers = new HashMap<Integer, Affiliation>();
+    NODES.stream()
+        .filter(other -> other == node || (heard & (1 << other)) != 0)
+        .forEach(other -> answers.put(other, folders.get(other)));
+    return new BootstrapRules(node, NODES, NODES).decide(answers);
+  }
+
+  @Test
+  void noFolderIsBoundToTheWrongFounding() {
+    var seen = new HashSet<List<Affiliation>>();
+    forEveryMix(List.of(), seen);
+
+    assertThat(seen).hasSizeGreaterThan(5 * 5 * 5 * 5);
+  }
+
+  private void forEveryMix(List<Affiliation> first, Set<List<Affiliation>> seen) {
+    int node = first.size();
+    if (node == NODES.size()) {
+      explore(first, seen);
+      return;
+    }
+    for (Affiliation folder :
+        List.of(new Unbound(), prepared('c', node), prepared('a', node), EARLIER, OTHER)) {
+      var longer = new ArrayList<>(first);
+      longer.add(folder);
+      forEveryMix(longer, seen);
+    }
+  }
+
+  private void explore(List<Affiliation> folders, Set<List<Affiliation>> seen) {
+    if (!seen.add(folders)) {
+      return;
+    }
+    for (int node : NODES) {
+      for (int heard = 0; heard <= EVERYONE; heard++) {
+        if (decide(node, folders, heard) instanceof Accept(Bound bound)) {
+          assertRightful(folders, node, bound);
+          var next = new ArrayList<>(folders);
+          next.set(node, bound);
+          explore(next, seen);
+        }
+      }
+    }
+  }
+
+  private static void assertRightful(List<Affiliation> folders, int node, Bound bound) {
+    switch (folders.get(node)) {
+      case Bound own -> assertThat(bound).as("a bound folder stays so").isEqualTo(own);
+      case Prepared own -> {
+        assertThat(bound.nonces()).contains(own.proposal().id());
+        if (!folders.contains(bound)) {
+          assertThat(node).as("who draws an id").isZero();
+          assertThat(folders).as("a new founding").allMatch(Prepared.class::isInstance);
+        }
+      }
+      case Unbound _ -> {
+        long members = folders.stream().filter(bound::equals).count();
+        long foreign = folders.stream().filter(Bound.class::isInstance).count() - members;
+        assertThat(members).as("%s, for node %d", folders, node).isGreaterThan(foreign);
+      }
+    }
+  }
+
+  @Test
+  void preparedFoundersAllEndInOneFoundingWithANewId() {
+    var folders = new ArrayList<Affiliation>();
+    NODES.forEach(node -> folders.add(prepared('a', node)));
+    folders.set(0, ((Accept) decide(0, folders, EVERYONE)).bound());
+    // Any member can pass the founding on, so the first may die now.
+    IntStream.range(1, NODES.size())
+        .forEach(
+            node -> folders.set(node, ((Accept) decide(node, folders, 1 << (node - 1))).bound()));
+
+    assertThat(folders).containsOnly(folders.getFirst()).doesNotContain(EARLIER);
+  }
+
+  @Test
+  void aStaleFolderAtTheFirstStartIsRefusedAndTheOthersWait() {
+    List<Affiliation> folders =
+        List.of(EARLIER, prepared('c', 1), prepared('c', 2), prepared('c', 3));
+
+    assertThat(decide(0, folders, EVERYONE)).isInstanceOf(Refuse.class);
+    assertThat(((Undecided) decide(1, folders, EVERYONE)).reason())
+        .contains("nodes [0] have folders from another founding");
+  }
+
+  @Test
+  void halfOfTheNodesAreNotEnoughToConfirmAFounding() {
+    List<Affiliation> folders = List.of(EARLIER, EARLIER, OTHER, OTHER);
+
+    assertThat(decide(0, folders, 0b0011)).isInstanceOf(Undecided.class);
+    assertThat(decide(0, folders, EVERYONE)).isInstanceOf(Refuse.class);
+  }
+
+  @Test
+  void theOneSurvivorGivesItsFoundingToEmptyFoldersOnceAllAnswer() {
+    List<Affiliation> folders = List.of(new Unbound(), new Unbound(), new Unbound(), EARLIER);
+
+    assertThat(decide(0, folders, EVERYONE)).isEqualTo(new Accept(EARLIER));
+    assertThat(decide(0, folders, 0b1011)).isInstanceOf(Undecided.class);
+  }
+
+  @Test
+  void foundersWithDifferentRetentionTimesFoundNothing() {
+    var longer = new Prepared(new Founding("f".repeat(16), 61));
+    List<Affiliation> folders =
+        List.of(prepared('c', 0), prepared('c', 1), prepared('c', 2), longer);
+
+    assertThat(((Undecided) decide(0, folders, EVERYONE)).reason()).contains("[60, 60, 60, 61]");
+  }
+}
