@@ -1,5 +1,7 @@
 # Vouching for a disk
 
+*Superseded: `recover` has replaced `--accept-risk`. See [forced-recovery.md](forced-recovery.md).*
+
 **The problem.** `--accept-risk` lets the directory lose its last changes. If the nodes that knew of them were down, it went on from the
 old chart, and an epoch came to mean two things. A node that returned could then be told to erase a shard that had moved to it. The old
 replica on the vouched disk also came to life as a second copy of that shard.

@@ -1,0 +1,54 @@
+# Former replicas on old disks
+
+**The problem.** An independent review moved a shard and the directory off nodes 0, 1 and 2, and then restored those nodes' folders from before the move.
+The three elected a leader and served the old data. Clients saw stale reads, a lost `COMMITTED` and one id with two outcomes, in 6 of 6 tries with the real
+nodes running, and in 2 of 3 with one folder restored at a time. If the false directory then made more changes than the real one had, the real nodes stored a
+merged topology in which some slots had no owner, and could not start again.
+
+The cause is the rule that [all members together are a quorum](suspects.md), which lets a group recover from a power cut. It assumes that at most one
+*member* has an old disk, but the list of members is on those same disks. The record that a replica was retired went back with them.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Judgement |
+|---|---|
+| Ask the other nodes once at the start, and wait a second | It narrows the window, but a partition opens it again |
+| Do not start a replica until its topology is confirmed | It needs no change to Raft. But a node that restarts while the directory is down could not rejoin a healthy group, and a replica has to run in order to be erased |
+| Let only the directory confirm a topology | The directory has the same problem, and with one of its nodes away after a power cut no shard would serve |
+| Hear from a majority of the nodes | A majority may consist of the three former nodes and one that missed the move. To exclude that, every move would have to wait for a majority of all nodes |
+| **A restarted replica counts only once a recent topology lists it** | Chosen |
+
+A replica's votes and acknowledgements now carry a flag, `listed`. A replica that is neither trusted nor listed counts towards no quorum. It can still be brought up
+to date by a trusted majority, so an ordinary restart does not wait for anything new. Its host sets the flag on either of two proofs: the directory's leader has
+confirmed the topology to this start, or all nodes but one that may hold replicas have answered this start with theirs.
+
+**Why all but one is enough.** Three former members form a quorum only if none of them remembers the move. At most one current member has a damaged disk. So either the
+group has three new nodes, of which two remember, or it kept the damaged one and has two new nodes, which both remember. One of those two answers.
+
+**The price.** After a restart of the whole cluster, two absent nodes now keep every shard waiting, where before only their own shards waited. An operator was needed for
+those shards in any case, and `recover` ends both waits. In a cluster of hundreds of nodes this will be the usual outcome of a full power cut. A tolerance that grows with the
+cluster would cure that, but we could not prove one safe, and chose the rule that we could.
+
+## What cannot be cured
+
+Let a cluster of three nodes be copied, then grow by three, and move everything to the new nodes. Restore the old three, with a configuration that lists only themselves, and
+cut them off. Their disks, their configuration and every message that they receive are the same as if the power had failed on the day of the copy, when they must serve.
+No rule can act differently in the two cases. The [promises](../docs/promises.md) name this case.
+
+What can be limited is the harm when the two halves meet. News of a topology now carries a fingerprint of the whole, and a host stores nothing that does not arrive at
+that fingerprint. This replaced the test for a gap between epochs, which it includes. The directory likewise takes back only a topology that descends from its own.
+The fingerprint covers each entry's epoch and nodes, so a diverged history passes only if it has overwritten every entry in which the two differ. This part has a unit test and no check.
+
+## Why we had missed it
+
+- **The checker.** The only check with real hosts and real logs had four nodes and two damaged disks. There a group cannot leave more than one node behind, and the defect needs
+  three old disks. The checks of retirement had no crashes. `store.former-replicas` has six nodes and searches in stages. It found the defect in the old code after 212 runs,
+  in 32 s on three cores. Its trace is long, since it includes both moves.
+- **The audit** damaged one node at a time, and never drained a node.
+- **Our own reasoning.** [placement.md](placement.md) says that an erased replica counts as a damaged disk of the old group. We did not carry that into the promises, which
+  spoke only of current replicas, and `status` called a node `up` on any other node's word.
+
+**A wrong guess.** We first wanted to withhold the flag from an incoming replica whose disk dates from an earlier stay on that node. But during a joint configuration that replica is needed
+after a power cut, so one old disk could have stopped a move for good. The promises instead count a damaged node against every shard that it is given before it is `up`.
