@@ -68,7 +68,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
   private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
     if (voters == 0) {
-      return "No replica is left, so its data can come only from a backup.";
+      return "No replica is left. Run `recover --accept-data-loss` to start it again, empty.";
     }
     var steps = new ArrayList<String>();
     if (causes.containsKey(DOWN)) {
@@ -78,21 +78,22 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
       steps.add("get the disk working on " + name(causes.get(DISK_HUNG)));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    boolean tooManyLogsLost = 2 * among(causes, NO_LOG).size() > voters;
-    if (tooManyLogsLost) {
+    if (2 * among(causes, NO_LOG).size() > voters) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
     if (steps.isEmpty()) {
       return "Wait for an election. If none succeeds, check the network between its nodes.";
     }
-    List<Integer> lost =
-        tooManyLogsLost ? among(causes, DOWN, DISK_HUNG, NO_LOG) : among(causes, DOWN, DISK_HUNG);
+    List<Integer> lost = among(causes, DOWN, DISK_HUNG);
     String safeWay = capitalized(String.join(" and ", steps));
-    if (lost.size() == voters) {
+    if (lost.isEmpty()) {
+      return safeWay + ", or if there is none, run `recover --accept-data-loss`.";
+    } else if (lost.size() == voters) {
       return safeWay + ". No other node has its data.";
     }
     String subject = lost.size() == 1 ? "it is" : "they are";
-    String stopFirst = lost.equals(among(causes, DOWN)) ? "" : "stop " + name(lost) + " and ";
+    String stopFirst =
+        causes.containsKey(DISK_HUNG) ? "stop " + name(causes.get(DISK_HUNG)) + " and " : "";
     return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`."
         .formatted(safeWay, subject, stopFirst, joined(lost, ","));
   }

@@ -36,7 +36,7 @@ class DiagnosisTest {
     assertThat(unavailable(NO_LOG, DOWN, WELL).cure()).contains("--lost 1 ");
     assertThat(unavailable(NO_LOG, NO_LOG, RESTARTED).cure())
         .startsWith("Put a good copy of the log back on one of nodes 0 and 1")
-        .contains("stop nodes 0 and 1 and run `recover --lost 0,1 ");
+        .endsWith("run `recover --accept-data-loss`.");
   }
 
   @Test
@@ -54,7 +54,6 @@ class DiagnosisTest {
                 unavailable(RESTARTED, RESTARTED, NO_LOG),
                 unavailable(DOWN, DOWN, DOWN),
                 unavailable(DOWN, REMOVED, REMOVED),
-                unavailable(REMOVED, REMOVED, REMOVED),
                 degraded(WELL, WELL, DOWN)))
         .map(Diagnosis::cure)
         .noneMatch(cure -> cure.contains("recover"));

@@ -47,6 +47,34 @@ class StatusTest {
     }
   }
 
+  @Test
+  void aShardThatHasLostMembersIsDegradedUntilNodesJoin() {
+    try (var cluster = TestCluster.start(dir, 3, 2)) {
+      cluster.kill(1);
+      cluster.kill(2);
+      cluster.run("recover", "--lost", "1,2", "--accept-data-loss").succeeds();
+      cluster.await("they serve", status -> status.count(Health.DEGRADED) == 2);
+      assertThat(cluster.status().nodes()).map(Status.Node::id).containsExactly(0);
+      assertThat(cluster.run("status").out()).contains("add one if there is none");
+      try {
+        cluster.run("add").succeeds();
+        cluster.await(
+            "they have two of three replicas",
+            status ->
+                status.count(Health.DEGRADED) == 2
+                    && status.shards().stream()
+                        .allMatch(shard -> shard.replicas().equals(List.of(0, 3))));
+        cluster.run("add").succeeds();
+        cluster.await(
+            "all is repaired",
+            status -> status.allHealthy() && status.directoryState() == Health.HEALTHY);
+      } finally {
+        // The test cluster stops only the nodes that it began with.
+        cluster.run("down");
+      }
+    }
+  }
+
   /** The node's folder is a file system of its own, which is frozen. That takes root. */
   @Test
   void anIdleNodeWhoseDiskHangsIsNotUpAndIsReplacedWhenItIsNeeded() throws Exception {
