@@ -64,7 +64,7 @@ deadline gets its outcome, not `IDREUSED`.
 ## Known weaknesses
 
 - A coordinator whose clock is minutes behind, and that has been idle, can answer its first write `INDOUBT`: "forgotten" does
-  not tell a new attempt from a duplicate of an old one.
+  not tell a new attempt from a duplicate of an old one. ([Since fixed](stale-stamps.md).)
 - The 8 MiB cap on values read holds in sum only for requests that write nothing. One that writes is capped for each shard,
   because its yes votes commit it.
 - `DBSIZE` and `FLUSHALL` visit shards one at a time.
