@@ -51,7 +51,10 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints what was done as one JSON document.")
   private boolean json;
 
-  private record Report(List<Integer> removed, List<ForcedRecovery.Forced> forced) {}
+  private record Report(
+      List<Integer> removed,
+      List<ForcedRecovery.Forced> forced,
+      ShardReconciliation.Report reconciliation) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -66,10 +69,11 @@ public final class RecoverCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
     var forced = new ArrayList<ForcedRecovery.Forced>();
+    Instant deadline = Instant.now().plus(timeout);
     new ForcedRecovery(
             cluster,
             lost,
-            Instant.now().plus(timeout),
+            deadline,
             group -> {
               forced.add(group);
               progress.println(describe(group));
@@ -83,7 +87,21 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       progress.printf("Node %d is removed.%n", node);
     }
-    out.println(json ? Json.write(new Report(lost, forced)) : "Every shard has a leader.");
+    progress.println("Every shard has a leader.");
+    progress.flush();
+    ShardReconciliation.Report reconciliation = ShardReconciliation.run(cluster, deadline);
+    if (json) {
+      out.println(Json.write(new Report(lost, forced, reconciliation)));
+    } else {
+      reconciliation.sentences().forEach(out::println);
+    }
+    if (!reconciliation.done()) {
+      throw new Exit(
+          Exit.INCONCLUSIVE,
+          "the time ran out while reconciling shards "
+              + reconciliation.waitingFor()
+              + ". Run recover again.");
+    }
     return Exit.HELD;
   }
 

@@ -13,6 +13,8 @@ import java.util.Locale;
  * @param directoryState never {@code MOVING}
  * @param directoryDiagnosis left out while the directory is healthy
  * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
+ * @param orphaned those of them that only {@code recover} can decide, since a shard went back in
+ *     time and the others have forgotten the transaction
  */
 public record Status(
     List<Node> nodes,
@@ -21,7 +23,8 @@ public record Status(
     List<Integer> directoryReplicas,
     Health directoryState,
     @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
-    long inDoubt) {
+    long inDoubt,
+    long orphaned) {
   /**
    * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
    * also if it answers that its disk hangs.

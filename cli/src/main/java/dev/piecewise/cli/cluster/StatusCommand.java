@@ -77,6 +77,14 @@ public final class StatusCommand implements Runnable {
         status.count(Health.UNAVAILABLE),
         status.count(Health.MOVING),
         status.inDoubt());
+    if (status.orphaned() > 0) {
+      out.printf(
+          "  Of those, %d cannot be resolved, and their keys stay locked.%n", status.orphaned());
+      out.println(
+          "    Why:  A shard went back in time, and the others have forgotten the transactions.");
+      out.println(
+          "    Cure: Run recover --accept-data-loss. It lists each outcome that it has to guess.");
+    }
     // Shards that have one diagnosis are listed together, and it is printed once.
     Map<Optional<Diagnosis>, List<Status.Shard>> alike =
         status.shards().stream()

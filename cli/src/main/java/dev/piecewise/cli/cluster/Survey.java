@@ -135,11 +135,13 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     Map<Integer, Replica> directory = new TreeMap<>();
     Map<Integer, Map<Integer, Replica>> byShard = new TreeMap<>();
     long inDoubt = 0;
+    long orphaned = 0;
     for (NodeReport report : reports.values()) {
       Optional.ofNullable(report.directory()).ifPresent(it -> directory.put(report.id(), it));
       for (Replica replica : report.replicas()) {
         byShard.computeIfAbsent(replica.shard(), _ -> new TreeMap<>()).put(report.id(), replica);
         inDoubt += replica.inDoubt();
+        orphaned += replica.orphaned();
       }
     }
     Verdict ofDirectory = judge(atlas.directory(), true, directory);
@@ -152,7 +154,8 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
         ofDirectory.diagnosis(),
-        inDoubt);
+        inDoubt,
+        orphaned);
   }
 
   private Status.Node node(int id, IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {

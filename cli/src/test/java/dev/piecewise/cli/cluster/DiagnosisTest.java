@@ -70,7 +70,7 @@ class DiagnosisTest {
 
   @Test
   void aFollowerIsJudgedByWhereItsLeaderWasSecondsAgo() {
-    var leader = new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0);
+    var leader = new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0, 0);
 
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 400))).isEqualTo(WELL);
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 399))).isEqualTo(BEHIND);
@@ -79,7 +79,7 @@ class DiagnosisTest {
   }
 
   private static Replica follower(long term, boolean knowsLeader, long applied) {
-    return new Replica(0, term, false, Replica.State.CAUGHT_UP, knowsLeader, applied, 0, 0);
+    return new Replica(0, term, false, Replica.State.CAUGHT_UP, knowsLeader, applied, 0, 0, 0);
   }
 
   private static Diagnosis unavailable(ReplicaCondition a, ReplicaCondition b, ReplicaCondition c) {

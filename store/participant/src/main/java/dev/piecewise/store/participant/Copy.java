@@ -3,7 +3,6 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -45,9 +44,9 @@ final class Copy {
 
   private record Turnover(long write, Bytes row, int delta) {}
 
-  Copy(Span slots, Settings.Copying limits) {
+  Copy(List<RowKeys.Range> ranges, Settings.Copying limits) {
     this.limits = limits;
-    ranges = RowKeys.inheritedWith(slots);
+    this.ranges = ranges;
     unread = new ArrayDeque<>(ranges);
   }
 

@@ -67,6 +67,21 @@ final class Courier {
     }
   }
 
+  void checkPosition(Context context) {
+    if (!isIdle()) {
+      var check = new Handover.CheckPosition(label, context.self(Handover.PEER));
+      child
+          .nodes()
+          .forEach(node -> outbox.sendOnceDurable(Handover.at(node, child.shard()), check));
+    }
+  }
+
+  /** Stops waiting for the receipt of the parcel that is on its way. */
+  void abandon(Context context) {
+    parcel = null;
+    context.cancel(Reminder.RESEND_PARCEL);
+  }
+
   /** Returns whether this is the receipt that was awaited. */
   boolean take(Handover.Receipt receipt, Context context) {
     if (isIdle() || !receipt.label().equals(label)) {

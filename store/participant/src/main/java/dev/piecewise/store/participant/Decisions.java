@@ -1,14 +1,18 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -26,6 +30,9 @@ import java.util.TreeSet;
 final class Decisions {
   /** Reminds that a node with a coordinator seems to be down. */
   record Suspected(int node) {}
+
+  /** Each may have a thousand keys, and a list of them has to fit one message. */
+  private static final int ORPHANS_LISTED = 8;
 
   private final Desk desk;
   private final Settings.Patience patience;
@@ -52,6 +59,9 @@ final class Decisions {
 
     int patrolsLeft;
 
+    /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
+    boolean orphaned;
+
     Holder(Ticket ticket, Judge voter, int seat, int patrolsLeft) {
       this.ticket = ticket;
       this.voter = voter;
@@ -72,6 +82,30 @@ final class Decisions {
   /** How many of the undecided attempts the fellow shards have been asked about. */
   int inDoubt() {
     return (int) holders.values().stream().filter(holder -> holder.gap > 0).count();
+  }
+
+  int orphaned() {
+    return (int) holders.values().stream().filter(holder -> holder.orphaned).count();
+  }
+
+  /** The attempts that an earlier leader left, or that some shard may have forgotten. */
+  int possibleOrphans(long forgottenBelow) {
+    return (int)
+        holders.values().stream()
+            .filter(
+                it ->
+                    it.orphaned
+                        || it.ticket.client == null
+                        || it.ticket.attempt.stamp() < forgottenBelow)
+            .count();
+  }
+
+  List<Reconciliation.Orphan> oldestOrphans() {
+    return holders.values().stream()
+        .filter(holder -> holder.orphaned)
+        .limit(ORPHANS_LISTED)
+        .map(this::describe)
+        .toList();
   }
 
   long oldestStamp() {
@@ -130,6 +164,15 @@ final class Decisions {
       boolean commit = holder.stances.values().stream().allMatch(Stance.YES::equals);
       context.mark(commit ? "resolved to commit" : "resolved to abort");
       decide(attempt, commit, context);
+    }
+  }
+
+  /** A deposed leader may hear this in a healthy cluster, so it only takes note. */
+  void heardForgotten(Attempt attempt, Context context) {
+    Holder holder = holders.get(attempt);
+    if (holder != null && !holder.orphaned) {
+      context.mark("found an orphaned attempt");
+      holder.orphaned = true;
     }
   }
 
@@ -195,13 +238,29 @@ final class Decisions {
 
   /** After a split, the shard on its other side commits the rest of the part. */
   private void commit(Holder holder, Context context) {
-    Span owned = desk.estate.slots();
+    Span owned = desk.estate.heldSlots();
     if (holder.ticket.slotOutside(owned).isEmpty()) {
-      desk.keyspace.commit(holder.ticket.part, holder.voter);
+      desk.keyspace.commit(holder.ticket.part, holder.voter, Optional.of(holder.ticket.attempt));
     } else {
       context.mark("committed across a split");
-      holder.ticket.part.within(owned).ifPresent(own -> desk.keyspace.commit(own, holder.voter));
+      holder
+          .ticket
+          .part
+          .within(owned)
+          .ifPresent(
+              own -> desk.keyspace.commit(own, holder.voter, Optional.of(holder.ticket.attempt)));
     }
+  }
+
+  private Reconciliation.Orphan describe(Holder holder) {
+    Ticket ticket = holder.ticket;
+    return new Reconciliation.Orphan(
+        ticket.attempt,
+        ticket.slots,
+        ticket.part.claim().map(Part.Claim::id),
+        ticket.part.ops().stream().map(Op::key).distinct().toList(),
+        desk.workspace.vote(ticket.attempt).orElseThrow() instanceof Vote.Declined
+            || holder.stances.containsValue(Stance.DECLINED));
   }
 
   private Holder hold(Ticket ticket, Judge voter, int seat) {

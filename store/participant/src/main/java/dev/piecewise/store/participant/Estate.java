@@ -13,6 +13,10 @@ import java.util.Optional;
 /**
  * Which slots a leader's shard owns, and where the others are. All of it may run ahead of the log,
  * so whatever is said of it goes through the {@link Outbox}.
+ *
+ * <p>The table says which slots the shard <em>holds</em>. It serves them only up to the first split
+ * that the map shows among them. The two differ if the table has gone back to before that split,
+ * and for a deposed leader that hears of its successor's split.
  */
 final class Estate {
   private final Outbox outbox;
@@ -21,16 +25,21 @@ final class Estate {
   /** Null while the shard owns nothing. */
   private Stored.Deed deed;
 
+  /** The slots that it serves; null while it owns nothing. */
+  private Span served;
+
   /** Until the table says otherwise, the shard owns {@code foundedWith}. */
   Estate(Optional<Span> foundedWith, ShardMap map, Outbox outbox) {
     this.map = map;
     this.outbox = outbox;
     deed = foundedWith.map(Stored.Deed::to).orElse(null);
+    fence();
   }
 
   void recover(Stored.Deed stored) {
     deed = stored;
     stored.gifts().forEach(this::learn);
+    fence();
   }
 
   boolean ownsAny() {
@@ -38,11 +47,32 @@ final class Estate {
   }
 
   Span slots() {
+    return served;
+  }
+
+  Span heldSlots() {
     return deed.slots();
   }
 
+  /** Whether it holds rows of slots that it may not serve. */
+  boolean isFenced() {
+    return !served.equals(deed.slots());
+  }
+
+  /** The first slots of the ranges that it knows to have been split off from it. */
+  List<Integer> splitPoints() {
+    var points = new ArrayList<Integer>();
+    deed.gifts().forEach(gift -> points.add(gift.first()));
+    rangeStarts().stream().filter(deed.slots()::canSplitAt).forEach(points::add);
+    return points;
+  }
+
   boolean owns(int slot) {
-    return deed.slots().contains(slot);
+    return served.contains(slot);
+  }
+
+  List<Integer> rangeStarts() {
+    return map.ranges().stream().map(ShardMap.Range::first).toList();
   }
 
   ShardMap map() {
@@ -51,14 +81,24 @@ final class Estate {
 
   void learn(ShardMap.Range news) {
     map = map.with(news);
+    fence();
   }
 
   void learn(ShardMap news) {
     map = map.with(news);
+    fence();
   }
 
   /** Tells a coordinator or a fellow to whom a slot was handed, if it was ever here. */
   void reroute(int slot, Ref<?> asker) {
+    if (deed.slots().contains(slot) && !owns(slot)) {
+      ShardMap.Range route = map.rangeOf(slot);
+      if (asker.face().equals(Fellow.SHARD)) {
+        outbox.sendOnceConfirmed(asker.as(Fellow.SHARD), new Fellow.Rerouted(route));
+      } else {
+        outbox.sendOnceConfirmed(asker.as(Shard.CLIENT), new Shard.Rerouted(route));
+      }
+    }
     for (ShardMap.Range gift : deed.gifts()) {
       if (gift.slots().contains(slot)) {
         var route = new ShardMap.Range(gift.slots(), map.ownerOf(gift.first()), gift.epoch());
@@ -76,6 +116,11 @@ final class Estate {
     return deed.gifts().stream().filter(gift -> gift.epoch() == epoch).findFirst();
   }
 
+  /** What was handed over from this slot upwards, if there was a split there. */
+  Optional<ShardMap.Range> giftFrom(int slot) {
+    return deed.gifts().stream().filter(gift -> gift.first() == slot).findFirst();
+  }
+
   boolean isClosed(long epoch) {
     return epoch <= deed.splitsClosed();
   }
@@ -88,18 +133,34 @@ final class Estate {
   }
 
   /** The label of the first parcel of a new copy. Earlier splits are off. */
-  Handover.Label beginCopy(long epoch) {
-    change(deed.slots(), deed.gifts(), epoch - 1, deed.copies() + 1);
-    return new Handover.Label(epoch, deed.copies(), 0);
+  Handover.Label beginCopy(long epoch, long author) {
+    change(deed.slots(), deed.gifts(), Math.max(deed.splitsClosed(), epoch - 1), deed.copies() + 1);
+    return new Handover.Label(epoch, deed.copies(), 0, author);
   }
 
-  /** Gives up the upper slots, for good. */
+  /** Makes the next copy's number higher than this one, which the table may have lost. */
+  void skipCopies(long used) {
+    change(deed.slots(), deed.gifts(), deed.splitsClosed(), Math.max(deed.copies(), used));
+  }
+
+  /** Gives up the upper slots, for good, or names another child for slots that are given up. */
   void give(ShardMap.Range gift) {
-    Require.that(!isClosed(gift.epoch()), "a split that is off never happens");
+    Require.that(
+        !isClosed(gift.epoch()) || !owns(gift.first()), "a split that is off never happens");
     var gifts = new ArrayList<>(deed.gifts());
+    gifts.removeIf(earlier -> earlier.first() == gift.first());
     gifts.add(gift);
-    change(deed.slots().below(gift.first()), gifts, gift.epoch(), deed.copies());
+    Span held = deed.slots();
+    Span kept = held.contains(gift.first()) ? held.below(gift.first()) : held;
+    change(kept, gifts, Math.max(deed.splitsClosed(), gift.epoch()), deed.copies());
     learn(gift);
+  }
+
+  private void fence() {
+    if (deed != null) {
+      Span held = deed.slots();
+      served = new Span(held.first(), Math.min(held.last(), map.rangeOf(held.first()).last()));
+    }
   }
 
   private void change(Span slots, List<ShardMap.Range> gifts, long splitsClosed, long copies) {

@@ -45,6 +45,18 @@ final class Forgetting {
     return marks.sealedBelow();
   }
 
+  long forgottenBelow() {
+    return marks.forgottenBelow();
+  }
+
+  /** Does nothing unless the table has gone back: no shard forgets what another has not sealed. */
+  void restoreSeal(long forgottenElsewhereBelow, Context context) {
+    if (forgottenElsewhereBelow > marks.sealedBelow()) {
+      context.mark("restored a seal");
+      raise(0, forgottenElsewhereBelow, 0);
+    }
+  }
+
   boolean isSealed(Attempt attempt) {
     return attempt.stamp() < marks.sealedBelow();
   }

@@ -31,12 +31,15 @@ public final class Handover {
    * @param epoch that of the split
    * @param copy logged by the parent before it is used, so a deposed leader's is never the greatest
    * @param parcel from 0. The first of a copy is empty, and has the child drop any earlier copy
+   * @param author tells apart two leaders that used one number, which only happens if the parent's
+   *     table has gone back in time. It has no part in the order
    */
-  public record Label(long epoch, long copy, long parcel) implements Comparable<Label> {
-    static final Label NONE = new Label(0, 0, 0);
+  public record Label(long epoch, long copy, long parcel, long author)
+      implements Comparable<Label> {
+    static final Label NONE = new Label(0, 0, 0, 0);
 
     Label next() {
-      return new Label(epoch, copy, parcel + 1);
+      return new Label(epoch, copy, parcel + 1, author);
     }
 
     @Override
@@ -59,6 +62,21 @@ public final class Handover {
       changes = List.copyOf(changes);
     }
   }
+
+  /**
+   * Asks whether the child can take, or has taken, the parcel that its parent is waiting on. It is
+   * sent only during a reconciliation, and answered only if not, by {@link Mismatch}.
+   */
+  public record CheckPosition(Label label, Ref<Message> parent) implements Message {}
+
+  /**
+   * The child will never acknowledge this parcel. Unless the parent's leader has been deposed or
+   * has gone on to a later parcel, one of the two tables has gone back in time.
+   *
+   * @param taken the last parcel that the child has logged
+   * @param ownsSlots whether the child has its slots already
+   */
+  public record Mismatch(Label label, Label taken, boolean ownsSlots) implements Message {}
 
   /** The child's log has the parcel. Its leader is on this node. */
   public record Receipt(Label label, int node) implements Message {}

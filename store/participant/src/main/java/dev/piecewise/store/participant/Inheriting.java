@@ -19,13 +19,21 @@ final class Inheriting {
     taken = stored.taken();
   }
 
+  /** Only a confirmed leader can tell: a deposed one may not know of the latest parcels. */
+  void check(Handover.CheckPosition check) {
+    Handover.Label label = check.label();
+    if (!label.equals(taken) && !isDue(label)) {
+      desk.outbox.sendOnceConfirmed(
+          check.parent(), new Handover.Mismatch(label, taken, desk.estate.ownsAny()));
+    }
+  }
+
   /** Returns whether the table is about to own slots, so that the leader must recover from it. */
   boolean take(Handover.Parcel parcel, Context context) {
     Handover.Label label = parcel.label();
-    boolean beginsCopy = label.parcel() == 0 && label.compareTo(taken) > 0;
-    boolean due = !desk.estate.ownsAny() && (beginsCopy || label.equals(taken.next()));
+    boolean due = isDue(label);
     if (due) {
-      if (beginsCopy && !taken.equals(Handover.Label.NONE)) {
+      if (label.parcel() == 0 && !taken.equals(Handover.Label.NONE)) {
         context.mark("dropped an earlier copy");
         RowKeys.inheritedWith(Span.ALL)
             .forEach(rows -> desk.outbox.deleteRange(rows.from(), rows.to()));
@@ -43,5 +51,10 @@ final class Inheriting {
       desk.outbox.flush(context);
     }
     return due && parcel.last();
+  }
+
+  private boolean isDue(Handover.Label label) {
+    boolean beginsCopy = label.parcel() == 0 && label.compareTo(taken) > 0;
+    return !desk.estate.ownsAny() && (beginsCopy || label.equals(taken.next()));
   }
 }

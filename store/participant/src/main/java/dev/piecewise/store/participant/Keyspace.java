@@ -2,10 +2,12 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.util.Optional;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
 final class Keyspace {
@@ -56,7 +58,7 @@ final class Keyspace {
   }
 
   /** Makes the writes of a part on which {@code voter} said yes. */
-  void commit(Part part, Judge voter) {
+  void commit(Part part, Judge voter, Optional<Attempt> acrossShards) {
     long keysBefore = keys;
     voter.writes(part, workspace::cell).forEach(this::write);
     if (keys != keysBefore) {
@@ -66,7 +68,8 @@ final class Keyspace {
       // Retention counts from now: the attempt may have been in doubt for long.
       Part.Claim claim = part.claim().get();
       workspace.put(
-          RowKeys.id(claim.id()), new Stored.Recorded(claim.outcome(), judge.generation()));
+          RowKeys.id(claim.id()),
+          new Stored.Recorded(claim.outcome(), judge.generation(), acrossShards));
     }
   }
 

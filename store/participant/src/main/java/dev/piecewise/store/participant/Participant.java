@@ -9,6 +9,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
@@ -36,6 +37,7 @@ public final class Participant implements Machine<Object> {
           Shard.REPLICA,
           Fellow.SHARD,
           Resharding.SHARD,
+          Reconciliation.SHARD,
           Handover.PEER,
           ClockPoll.REPLICA,
           Table.CLIENT);
@@ -49,9 +51,11 @@ public final class Participant implements Machine<Object> {
    * @param serving whether this replica leads, and has rebuilt its locks
    * @param undecided the attempts that hold keys here; most are a few milliseconds old
    * @param inDoubt those of them about which the other shards have had to be asked
+   * @param orphaned those of them that another shard has forgotten. They stay until an operator's
+   *     {@link Reconciliation}, unless this leader has been deposed
    * @param waiting the requests that wait for keys
    */
-  public record Status(boolean serving, int undecided, int inDoubt, int waiting) {}
+  public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting) {}
 
   private final int shard;
   private final Optional<Span> foundedWith;
@@ -96,7 +100,12 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return reign == null ? new Status(false, 0, 0, 0) : reign.status();
+    return reign == null ? new Status(false, 0, 0, 0, 0) : reign.status();
+  }
+
+  /** The slots for which it answers requests now, if any. */
+  public Optional<Span> servedSlots() {
+    return reign == null ? Optional.empty() : reign.servedSlots();
   }
 
   /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
@@ -124,7 +133,7 @@ public final class Participant implements Machine<Object> {
       context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis()));
       return;
     }
-    if (learnsFrom(message)) {
+    if (learnsFrom(message, context)) {
       return;
     }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
@@ -175,7 +184,7 @@ public final class Participant implements Machine<Object> {
   }
 
   /** Returns whether the message was news of the map, which is for leaders and followers alike. */
-  private boolean learnsFrom(Object message) {
+  private boolean learnsFrom(Object message, Context context) {
     ShardMap known =
         switch (message) {
           case Resharding.Chart(ShardMap news) -> map.with(news);
@@ -186,7 +195,7 @@ public final class Participant implements Machine<Object> {
     if (known != null && !known.equals(map)) {
       map = known;
       if (reign != null) {
-        reign.learn(map);
+        reign.learn(map, context);
       }
     }
     return known != null;
@@ -208,6 +217,7 @@ public final class Participant implements Machine<Object> {
       case Shard.Request request -> reign.take(request, context);
       case Fellow.Message fromFellow -> reign.take(fromFellow, context);
       case Resharding.Order order -> reign.take(order, context);
+      case Reconciliation.Order order -> reign.take(order, context);
       case Handover.Message fromKin -> reign.take(fromKin, context);
       case ClockPoll.Reading reading -> reign.take(reading, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");

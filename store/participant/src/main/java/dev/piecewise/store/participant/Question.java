@@ -10,7 +10,9 @@ enum Question {
   BODIES,
   SCAN,
   SWEEP,
-  COPY;
+  COPY,
+  ADOPTION,
+  OUTCOMES;
 
   private static final Question[] BY_ID = values();
 

@@ -7,8 +7,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -28,6 +30,8 @@ final class Reign {
   private final Inheriting inheriting;
   private final Moving moving;
   private final ClockQuorum clocks;
+  private final Adoption adoption;
+  private final OutcomeSearch outcomeSearch;
   private final Frontier frontier = new Frontier();
   private final Duration patrolPeriod;
 
@@ -51,6 +55,8 @@ final class Reign {
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
     aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
+    adoption = new Adoption(desk, pageRows);
+    outcomeSearch = new OutcomeSearch(desk, pageRows);
     patrolPeriod = settings.patience().patrol();
   }
 
@@ -67,13 +73,23 @@ final class Reign {
   boolean isReadyFor(Object message) {
     boolean needsNoSlots =
         message instanceof Handover.Message
+            || message instanceof Reconciliation.Inspect
+            || message instanceof Reconciliation.Adopt
             || message instanceof Resharding.Move
             || message instanceof Resharding.Weigh;
     return needsNoSlots ? isRecovered() : isServing();
   }
 
-  void learn(ShardMap news) {
+  void learn(ShardMap news, Context context) {
     desk.estate.learn(news);
+    if (isServing() && desk.estate.isFenced()) {
+      voting.turnAwayStrays(context);
+      moveOn(context);
+    }
+  }
+
+  Optional<Span> servedSlots() {
+    return isServing() ? Optional.of(desk.estate.slots()) : Optional.empty();
   }
 
   boolean isAtRest() {
@@ -82,7 +98,11 @@ final class Reign {
 
   Participant.Status status() {
     return new Participant.Status(
-        isServing(), decisions.undecided().size(), decisions.inDoubt(), voting.waiters());
+        isServing(),
+        decisions.undecided().size(),
+        decisions.inDoubt(),
+        decisions.orphaned(),
+        voting.waiters());
   }
 
   void take(Shard.Request request, Context context) {
@@ -107,6 +127,9 @@ final class Reign {
         }
       }
       case Shard.Scan scan -> survey(scan, scan.client(), Cursors.slotOf(scan.cursor()), context);
+      case Shard.Count count when desk.estate.isFenced() ->
+          // The census still includes the keys of the fenced slots.
+          accepts(count.client(), count.slot(), false, context);
       case Shard.Count count -> survey(count, count.client(), count.slot(), context);
       case Shard.Probe(var client) -> {
         int node = context.self().node();
@@ -129,6 +152,7 @@ final class Reign {
         }
       }
       case Fellow.Resolved resolved -> decisions.heard(resolved, context);
+      case Fellow.Forgotten forgotten -> decisions.heardForgotten(forgotten.attempt(), context);
       case Fellow.Settled settled -> forgetting.heard(settled);
       case Fellow.Rerouted _, Fellow.Relocated _ -> {}
     }
@@ -150,12 +174,37 @@ final class Reign {
   }
 
   void take(Handover.Message message, Context context) {
-    if (message instanceof Handover.Receipt receipt) {
-      splitting.take(receipt, context);
-    } else if (inheriting.take((Handover.Parcel) message, context)) {
-      context.mark("inherited slots");
-      undecidedScanned = false;
-      firstQueries().forEach(it -> desk.outbox.sendOnceDurable(context.self(Table.REPLICA), it));
+    switch (message) {
+      case Handover.Receipt receipt -> splitting.take(receipt, context);
+      case Handover.Mismatch mismatch -> splitting.take(mismatch, context);
+      case Handover.CheckPosition check -> {
+        if (desk.admission.hasRoomToResolve()) {
+          inheriting.check(check);
+        }
+      }
+      case Handover.Parcel parcel -> {
+        if (!adoption.isUnderWay() && inheriting.take(parcel, context)) {
+          context.mark("inherited slots");
+          recoverAgain(context);
+        }
+      }
+    }
+    moveOn(context);
+  }
+
+  void take(Reconciliation.Order order, Context context) {
+    if (!desk.admission.hasRoomToResolve()) {
+      return;
+    }
+    switch (order) {
+      case Reconciliation.Inspect inspect -> inspect(inspect, context);
+      case Reconciliation.HandOver(var range) -> splitting.handOver(range, context);
+      case Reconciliation.Adopt(var slots) -> adoption.begin(slots, context);
+      case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
+      case Reconciliation.ForceDecision(var attempt, boolean commit) -> {
+        context.mark(commit ? "was forced to commit" : "was forced to abort");
+        decisions.decide(attempt, commit, context);
+      }
     }
     moveOn(context);
   }
@@ -194,6 +243,12 @@ final class Reign {
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
       case COPY -> splitting.scanned(rows, context);
+      case OUTCOMES -> outcomeSearch.scanned(rows, context);
+      case ADOPTION -> {
+        if (adoption.found(rows, context)) {
+          recoverAgain(context);
+        }
+      }
     }
     moveOn(context);
   }
@@ -268,6 +323,32 @@ final class Reign {
         desk.estate.ownsAny() ? Optional.of(desk.estate.slots()) : Optional.empty(),
         desk.keyspace.keys(),
         splitting.keysCopied());
+  }
+
+  private void inspect(Reconciliation.Inspect order, Context context) {
+    boolean owner = desk.estate.ownsAny();
+    if (owner) {
+      forgetting.restoreSeal(order.forgottenBelow(), context);
+      splitting.checkChild(context);
+    }
+    desk.outbox.sendOnceConfirmed(
+        order.reconciler(),
+        new Reconciliation.State(
+            order.round(),
+            desk.shard,
+            owner ? Optional.of(desk.estate.heldSlots()) : Optional.empty(),
+            owner ? desk.estate.splitPoints() : List.of(),
+            desk.estate.rangeStarts(),
+            splitting.isTransferring(),
+            forgetting.forgottenBelow(),
+            decisions.possibleOrphans(order.forgottenBelow()),
+            decisions.oldestOrphans()));
+  }
+
+  /** The table is about to own slots, and is then like that of a shard whose leader has died. */
+  private void recoverAgain(Context context) {
+    undecidedScanned = false;
+    firstQueries().forEach(it -> desk.outbox.sendOnceDurable(context.self(Table.REPLICA), it));
   }
 
   private void start(Task task, Context context) {

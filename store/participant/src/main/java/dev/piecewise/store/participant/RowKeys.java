@@ -45,6 +45,9 @@ public final class RowKeys {
   static final Bytes UNDECIDED_FROM = Bytes.of("u");
   static final Bytes UNDECIDED_TO = Bytes.of("v");
 
+  /** The undecided attempts and the votes. */
+  static final Range ATTEMPTS = new Range(Bytes.of("u"), Bytes.of("w"));
+
   private static final byte BODY = 'c';
   private static final byte DATA = 'd';
   private static final byte DELETION = 'e';
@@ -78,6 +81,17 @@ public final class RowKeys {
   static List<Range> inheritedWith(Span slots) {
     var ranges = new ArrayList<>(ownedWith(slots));
     ranges.add(new Range(Bytes.of("s"), Bytes.of("w")));
+    return List.copyOf(ranges);
+  }
+
+  /**
+   * The same without the undecided attempts, for slots that were given up earlier. The rows that
+   * those attempts were judged by may have been deleted.
+   */
+  static List<Range> inheritedAgainWith(Span slots) {
+    var ranges = new ArrayList<>(ownedWith(slots));
+    ranges.add(new Range(Bytes.of("s"), UNDECIDED_FROM));
+    ranges.add(new Range(UNDECIDED_TO, Bytes.of("w")));
     return List.copyOf(ranges);
   }
 
@@ -117,6 +131,12 @@ public final class RowKeys {
 
   static Bytes id(Bytes id) {
     return placed(ID, Cursors.of(id), id);
+  }
+
+  static Range idsIn(int slot) {
+    return new Range(
+        placed(ID, Cursors.startOf(slot), Bytes.EMPTY),
+        placed(ID, Cursors.startOf(slot + 1), Bytes.EMPTY));
   }
 
   /** The client's key or id in a row of data, a deletion or an id. */

@@ -23,6 +23,10 @@ import java.util.List;
  *
  * <p>Undecided attempts are copied like any other row. Both sides go on holding them, and each
  * applies only what is in its own slots.
+ *
+ * <p>After a forced recovery a split may have to be repeated, because the parent, the child or the
+ * topology has lost it. The same steps run, on slots that are fenced or already given up. If the
+ * child has its slots, nothing is sent: the rows are only read, to count the keys that go.
  */
 final class Splitting {
   private final Desk desk;
@@ -44,6 +48,9 @@ final class Splitting {
 
   /** Who last asked for this split, if anyone has asked this leader. */
   private Ref<Resharding.Report> director;
+
+  /** Whether the child has its slots from a split that this table has lost. */
+  private boolean childOwnsSlots;
 
   Splitting(Desk desk, Voting voting, Decisions decisions, Settings.Copying limits) {
     this.desk = desk;
@@ -74,10 +81,65 @@ final class Splitting {
     if (isUnderWay(epoch)) {
       director = order.director();
       courier.learn(order.child());
-    } else if (desk.estate.isClosed(epoch) || !desk.estate.slots().canSplitAt(order.at())) {
+    } else if (desk.estate.giftIn(epoch).filter(gift -> !isOrdered(gift, order)).isPresent()) {
+      // A topology that went back has used the epoch again. Its next order will have a higher one.
+      desk.outbox.sendOnceDurable(order.director(), new Resharding.SplitOff(desk.shard, epoch));
+    } else if (!desk.estate.isClosed(epoch) && desk.estate.giftFrom(order.at()).isPresent()) {
+      context.mark("repeated a split that the topology lost");
+      begin(desk.estate.giftFrom(order.at()).get().slots(), order.child(), epoch, context);
+      director = order.director();
+    } else if (desk.estate.isClosed(epoch) || !desk.estate.heldSlots().canSplitAt(order.at())) {
       callOff(epoch, order.director(), context);
-    } else if (!isBequeathing()) {
-      begin(order, context);
+    } else if (mayCopyFrom(order.at())) {
+      begin(desk.estate.heldSlots().from(order.at()), order.child(), epoch, context);
+      director = order.director();
+    }
+  }
+
+  /** Repeats a split that the topology has and this table has lost. */
+  void handOver(ShardMap.Range range, Context context) {
+    desk.estate.learn(range);
+    Span held = desk.estate.heldSlots();
+    if (!isUnderWay(range.epoch())
+        && held.canSplitAt(range.first())
+        && mayCopyFrom(range.first())) {
+      context.mark("repeated a split that the table lost");
+      begin(held.from(range.first()), range.owner(), range.epoch(), context);
+    }
+  }
+
+  /** Whether slots have been given up, and the child has yet to acknowledge their rows. */
+  boolean isTransferring() {
+    return courier != null && !desk.estate.heldSlots().contains(slots.first());
+  }
+
+  void checkChild(Context context) {
+    if (courier != null) {
+      courier.learn(desk.estate.map().ownerOf(slots.first()));
+      courier.checkPosition(context);
+    }
+  }
+
+  void take(Handover.Mismatch mismatch, Context context) {
+    if (courier == null || courier.isIdle() || !courier.label().equals(mismatch.label())) {
+      return;
+    }
+    long epoch =
+        Math.max(mismatch.label().epoch(), desk.estate.map().rangeOf(slots.first()).epoch());
+    if (!mismatch.ownsSlots()) {
+      context.mark("restarted a copy");
+      desk.estate.skipCopies(mismatch.taken().copy());
+      Ref<Resharding.Report> asker = isUnderWay(epoch) ? director : null;
+      begin(slots, courier.child(), epoch, context);
+      director = asker;
+    } else if (isBequeathing()) {
+      finish(context);
+    } else {
+      context.mark("found that the child has its slots");
+      childOwnsSlots = true;
+      courier.abandon(context);
+      desk.estate.learn(new ShardMap.Range(slots, courier.child(), mismatch.label().epoch()));
+      voting.turnAwayStrays(context);
     }
   }
 
@@ -88,7 +150,8 @@ final class Splitting {
     } else if (desk.estate.giftIn(epoch).isPresent()) {
       desk.outbox.sendOnceDurable(asker, new Resharding.SplitDone(desk.shard, epoch));
     } else {
-      if (copy != null && courier.label().epoch() <= epoch) {
+      if (copy != null
+          && (isUnderWay(epoch) || (!isTransferring() && courier.label().epoch() < epoch))) {
         context.mark("called a split off");
         stop(context);
       }
@@ -99,24 +162,17 @@ final class Splitting {
 
   void take(Handover.Receipt receipt, Context context) {
     if (courier != null && courier.take(receipt, context) && isBequeathing()) {
-      context.mark("finished a split");
-      RowKeys.ownedWith(slots).forEach(rows -> desk.outbox.deleteRange(rows.from(), rows.to()));
-      desk.outbox.delete(RowKeys.BEQUEST);
-      if (director != null) {
-        desk.outbox.sendOnceDurable(
-            director, new Resharding.SplitDone(desk.shard, receipt.label().epoch()));
-      }
-      stop(context);
+      finish(context);
     }
   }
 
   /** A child that does not answer must not hold up its parent's writes. */
   void overdue(Context context) {
-    if (isBehind() && courier.hasLostTouch()) {
+    if (isBehind() && courier.hasLostTouch() && !isTransferring()) {
       context.mark("gave up a copy");
       stop(context);
     } else {
-      if (isBequeathing()) {
+      if (isTransferring()) {
         courier.learn(desk.estate.map().ownerOf(slots.first()));
       }
       courier.resend(context);
@@ -149,7 +205,7 @@ final class Splitting {
     if (copy == null || reading != null || !courier.isIdle()) {
       return;
     }
-    if (copy.isRead() && copy.isNearlyDone(desk.outbox.uncommitted())) {
+    if (copy.isRead() && (childOwnsSlots || copy.isNearlyDone(desk.outbox.uncommitted()))) {
       bequeath(context);
     } else if (!copy.isRead()) {
       reading = copy;
@@ -164,14 +220,18 @@ final class Splitting {
   }
 
   /** The first receipt also shows that all the writes which the copy has not seen are committed. */
-  private void begin(Resharding.Split order, Context context) {
+  private void begin(Span upper, ShardMap.Owner child, long epoch, Context context) {
     context.mark("began a copy");
-    slots = desk.estate.slots().from(order.at());
-    director = order.director();
-    copy = new Copy(slots, limits);
+    slots = upper;
+    director = null;
+    childOwnsSlots = false;
+    boolean held = desk.estate.heldSlots().contains(slots.first());
+    copy =
+        new Copy(held ? RowKeys.inheritedWith(slots) : RowKeys.inheritedAgainWith(slots), limits);
     desk.keyspace.reportTo(copy);
-    Handover.Label first = desk.estate.beginCopy(order.epoch());
-    courier = new Courier(order.child(), first, desk.outbox, limits.patience());
+    long author = ((long) context.self().node() << 48) ^ (desk.reign << 32) ^ context.incarnation();
+    Handover.Label first = desk.estate.beginCopy(epoch, author);
+    courier = new Courier(child, first, desk.outbox, limits.patience());
     courier.send(List.of(), false, context);
   }
 
@@ -181,9 +241,13 @@ final class Splitting {
     var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
     changes.add(new Disk.Put(RowKeys.CENSUS, new Stored.Census(copy.keys())));
     changes.add(new Disk.Put(RowKeys.DEED, Stored.Deed.to(slots)));
-    desk.keyspace.part(copy.keys());
+    desk.keyspace.part(isTransferring() ? 0 : copy.keys());
     copy = null;
     desk.estate.give(new ShardMap.Range(slots, courier.child(), courier.label().epoch()));
+    if (childOwnsSlots) {
+      finish(context);
+      return;
+    }
     desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
     courier.send(changes, true, context);
     // The child will tell its votes without asking who reads here.
@@ -192,8 +256,25 @@ final class Splitting {
     decisions.hurryStrays(context);
   }
 
+  private void finish(Context context) {
+    context.mark("finished a split");
+    RowKeys.ownedWith(slots).forEach(rows -> desk.outbox.deleteRange(rows.from(), rows.to()));
+    desk.outbox.delete(RowKeys.BEQUEST);
+    if (director != null) {
+      desk.outbox.sendOnceDurable(
+          director, new Resharding.SplitDone(desk.shard, courier.label().epoch()));
+    }
+    stop(context);
+  }
+
+  /** A child's range must not cover one that the map already gives to another shard. */
+  private boolean mayCopyFrom(int slot) {
+    return !isTransferring()
+        && desk.estate.map().rangeOf(slot).last() >= desk.estate.heldSlots().last();
+  }
+
   private void send(List<Disk.Change> changes, Context context) {
-    if (!changes.isEmpty()) {
+    if (!changes.isEmpty() && !childOwnsSlots) {
       courier.send(changes, false, context);
     }
   }
@@ -205,6 +286,11 @@ final class Splitting {
     slots = null;
     copy = null;
     director = null;
+    childOwnsSlots = false;
+  }
+
+  private static boolean isOrdered(ShardMap.Range gift, Resharding.Split order) {
+    return gift.first() == order.at() && gift.owner().shard() == order.child().shard();
   }
 
   private boolean isUnderWay(long epoch) {

@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.Optional;
 
 /** The values that a participant keeps in its table. {@link RowKeys} says where. */
 public sealed interface Stored extends Table.Sized {
@@ -48,8 +49,16 @@ public sealed interface Stored extends Table.Sized {
   /** Leads the sweep to a deleted key, so that it need not read all the data. */
   record Deletion(long generation) implements Stored {}
 
-  /** A client's id, and the generation in which it got its outcome. */
-  record Recorded(Outcome outcome, long generation) implements Stored {}
+  /**
+   * A client's id, and the generation in which it got its outcome.
+   *
+   * @param attempt the one that committed, if it spanned shards; for an {@link OutcomeSearch}
+   */
+  record Recorded(Outcome outcome, long generation, Optional<Attempt> attempt) implements Stored {
+    boolean isFrom(Attempt other) {
+      return attempt.filter(other::equals).isPresent();
+    }
+  }
 
   /** A vote, with its results, so that any later leader can repeat it. */
   record Cast(Vote vote) implements Stored {

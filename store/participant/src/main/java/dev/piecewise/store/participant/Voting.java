@@ -192,7 +192,7 @@ final class Voting {
     } else {
       outbox.sendOnceDurable(ticket.client, voted(ticket, vote));
       if (vote instanceof Vote.Yes) {
-        keyspace.commit(ticket.part, keyspace.judge());
+        keyspace.commit(ticket.part, keyspace.judge(), Optional.empty());
         outbox.keepReadsBehind();
         locks.changed(ticket);
       }
@@ -250,8 +250,11 @@ final class Voting {
             ? Optional.empty()
             : Optional.of(workspace.vote(attempt).orElse(Vote.Refused.CONFLICT));
     if (asker.face().equals(Fellow.SHARD)) {
-      vote.map(it -> new Fellow.Resolved(attempt, slot, Fellow.Stance.of(it)))
-          .ifPresent(resolved -> outbox.sendOnceDurable(asker.as(Fellow.SHARD), resolved));
+      Fellow.Message answer =
+          vote.isPresent()
+              ? new Fellow.Resolved(attempt, slot, Fellow.Stance.of(vote.get()))
+              : new Fellow.Forgotten(attempt, slot);
+      outbox.sendOnceDurable(asker.as(Fellow.SHARD), answer);
       return;
     }
     Ref<Shard.Reply> client = asker.as(Shard.CLIENT);

@@ -35,8 +35,15 @@ public final class Fellow {
   public record Resolve(Attempt attempt, int slot, boolean insists, Ref<Message> asker)
       implements Message {}
 
-  /** Answers a {@link Resolve}, unless the attempt is forgotten: then nobody is in doubt. */
+  /** Answers a {@link Resolve}. */
   public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}
+
+  /**
+   * Answers a {@link Resolve} whose vote has been garbage collected. It decides nothing. Either the
+   * question was late and the asker's log has the decision, or the asker's table has gone back in
+   * time and only a {@link Reconciliation} can end the attempt.
+   */
+  public record Forgotten(Attempt attempt, int slot) implements Message {}
 
   /** As much of a vote as it takes to decide. */
   public enum Stance {

@@ -10,9 +10,10 @@ import java.util.Optional;
  * What placement may ask of a shard. An order goes to every replica, again and again until it is
  * answered. Only the leader heeds it, and it answers each repeat once the work is done.
  *
- * <p>A shard owns one span of slots. Its own table says which, and nobody else's word counts: a
- * shard of the founding map starts with its span there, and any other starts with none. A shard's
- * id is never used again.
+ * <p>A shard owns one span of slots. Its own table says which: a shard of the founding map starts
+ * with its span there, and any other starts with none. A map gives a shard no slots, but it stops
+ * one from serving slots that were split off, which its table may claim after a forced recovery
+ * (see {@link Reconciliation}). A shard's id is never used again.
  *
  * <p>Orders are numbered by epochs that rise across all shards, and one epoch names one change. A
  * shard logs an order's epoch before it acts, so a late copy of an older order does nothing. Moves
@@ -47,6 +48,9 @@ public final class Resharding {
    * Asks the shard to hand its slots from {@code at} upwards to a child, which is running and has
    * never been named in another split. It replaces an unfinished split of a lower epoch, if that
    * can still be called off. Answered by {@link SplitDone} or {@link SplitOff}.
+   *
+   * <p>It never names the slot of an earlier split that was done, unless the topology has lost that
+   * split. Then the shard hands whatever it still has of those slots to this child instead.
    */
   public record Split(long epoch, int at, ShardMap.Owner child, Ref<Report> director)
       implements Order {}

@@ -12,7 +12,11 @@ public final class ParticipantChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            ExhaustiveChecks.all(), DeepChecks.all(), SplitChecks.all(), UpkeepChecks.all())
+            ExhaustiveChecks.all(),
+            DeepChecks.all(),
+            SplitChecks.all(),
+            UpkeepChecks.all(),
+            RecoveryChecks.all())
         .flatMap(List::stream)
         .toList();
   }

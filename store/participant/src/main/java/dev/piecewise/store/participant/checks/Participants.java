@@ -1,9 +1,9 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -17,6 +17,7 @@ import dev.piecewise.store.participant.Settings;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The real participant as a piece, with settings small enough for a search to run into. */
 public final class Participants {
@@ -87,16 +88,21 @@ public final class Participants {
 
   /** The same for a shard that need not be in the founding map. */
   public static Piece real(ShardMap founding, ShardMap.Owner shard, Settings settings) {
+    return real(founding, shard, settings, face -> !face.equals(Reconciliation.SHARD));
+  }
+
+  /** The same, with the interface that only an operator's reconciliation uses. */
+  static Piece reconciled(ShardMap founding, ShardMap.Owner shard, Settings settings) {
+    return real(founding, shard, settings, _ -> true);
+  }
+
+  private static Piece real(
+      ShardMap founding, ShardMap.Owner shard, Settings settings, Predicate<Interface<?>> served) {
+    Interface<?>[] faces =
+        Participant.INTERFACES.stream().filter(served).toArray(Interface<?>[]::new);
     Piece piece =
         Piece.real("participant")
-            .bind(
-                _ -> new Participant(founding, shard.shard(), settings),
-                Shard.REPLICA,
-                Fellow.SHARD,
-                Resharding.SHARD,
-                Handover.PEER,
-                ClockPoll.REPLICA,
-                Table.CLIENT);
+            .bind(_ -> new Participant(founding, shard.shard(), settings), faces);
     for (int node : shard.nodes()) {
       piece = piece.start(Shard.at(node, shard.shard()));
     }

@@ -233,6 +233,17 @@ final class Workloads {
           readVersion(HERE),
           readVersion(ALSO_HERE));
 
+  /** Two shards: the same, while a large value is written in the slots that move. */
+  static final List<Errand> SPLIT_LARGE =
+      Stream.concat(
+              SPLIT_IDS.stream(),
+              Stream.of(transact(0, 0, Part.of(new Op.Set(UNSET, Bytes.of("xx"))))))
+          .toList();
+
+  /** Three shards: a transaction with an id, one without, and one that is declined. */
+  static final List<Errand> PAYMENTS =
+      List.of(payment(0), transfer(0, 1, HERE, THERE, 1), transfer(0, 2, ALSO_HERE, BETWEEN, 5));
+
   /** Two shards: keys come and go on both sides, under scans and counts. */
   static final List<Errand> SPLIT_SURVEYS =
       List.of(

@@ -179,6 +179,9 @@ final class ShardGuide implements Guide<ShardModel> {
           lineage.take(Move.of("forget" + tell, attempt));
         }
       }
+      case Fellow.Forgotten(Attempt attempt, int slot) ->
+          lineage.take(
+              Move.of("forget, and tell " + to + " about " + new PartName(attempt, slot), attempt));
       case Shard.Keys page when !queries.has(page.attempt()) ->
           queries.requireNotGivenUp(page.attempt());
       case Shard.Counted count when !queries.has(count.attempt()) ->

@@ -50,6 +50,7 @@ final class Admin implements AutoCloseable {
   private final Node node;
   private final Petitions petitions;
   private final ProgressHistory history;
+  private final Reconciliations reconciliations;
 
   Admin(ClusterConfig config, Path folder, Node node) {
     this.config = config;
@@ -57,6 +58,7 @@ final class Admin implements AutoCloseable {
     this.node = node;
     petitions = new Petitions(node);
     history = new ProgressHistory(node);
+    reconciliations = new Reconciliations(node);
   }
 
   CompletableFuture<Bytes> answer(List<Bytes> arguments) {
@@ -67,6 +69,8 @@ final class Admin implements AutoCloseable {
       case String it when alone && it.equals("CONFIG") -> inJson(() -> atlas().config());
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
+      case String it when words.size() == 2 && it.equals("RECONCILE") ->
+          inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
       case String it when it.equals("RECOVER") ->
           inJson(() -> new RecoveryAdmin(node).answer(words.subList(1, words.size())));
@@ -146,9 +150,9 @@ final class Admin implements AutoCloseable {
     CompletableFuture<Duty> duty =
         group == Group.DIRECTORY
             ? node.inspect(
-                address.as(Post.DIRECTORY), Directory.class, it -> new Duty(it.isServing(), 0))
+                address.as(Post.DIRECTORY), Directory.class, it -> new Duty(it.isServing(), 0, 0))
             : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
-                .thenApply(votes -> new Duty(votes.serving(), votes.undecided()));
+                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned()));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
@@ -161,7 +165,8 @@ final class Admin implements AutoCloseable {
                         log.join().leader() != Log.NOBODY,
                         table.join().applied(),
                         history.appliedEarlier(group),
-                        duty.join().undecided())))
+                        duty.join().undecided(),
+                        duty.join().orphaned())))
         .exceptionally(_ -> Optional.empty());
   }
 
@@ -177,5 +182,5 @@ final class Admin implements AutoCloseable {
     history.close();
   }
 
-  private record Duty(boolean serving, int undecided) {}
+  private record Duty(boolean serving, int undecided, int orphaned) {}
 }

@@ -46,6 +46,8 @@ public record NodeReport(
    * @param applied the log position that its table has reached
    * @param appliedEarlier the same about four seconds ago
    * @param inDoubt the attempts that it has voted for, as the leader, and not seen decided
+   * @param orphaned those of them that another shard has forgotten, so that only {@code recover}
+   *     can decide them
    */
   public record Replica(
       int shard,
@@ -55,7 +57,8 @@ public record NodeReport(
       boolean knowsLeader,
       long applied,
       long appliedEarlier,
-      int inDoubt) {
+      int inDoubt,
+      int orphaned) {
     public enum State {
       /** It has no log: its disk was lost or damaged, or the replica is new. */
       NO_LOG,

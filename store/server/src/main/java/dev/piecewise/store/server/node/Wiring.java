@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.Settings;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.PlacementSettings;
@@ -64,6 +65,7 @@ final class Wiring {
                 Replication.INTERFACES,
                 TableReplica.INTERFACES,
                 Participant.INTERFACES,
+                Reconciler.INTERFACES,
                 Coordinator.INTERFACES,
                 Host.INTERFACES,
                 Tenant.INTERFACES,

@@ -1,7 +1,6 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
-import dev.piecewise.machine.Context;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -81,9 +80,13 @@ final class Ballot {
     return vote != null && vote.showsValues() && prepare != null && prepare.slots().size() > 1;
   }
 
-  void tellForgotten(Ref<?> asker, Context context) {
+  void tellForgotten(Ref<?> asker, Lineage lineage, ModelContext context) {
     askers.put(asker, false);
-    context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, slot));
+    if (asker.face().equals(Fellow.SHARD)) {
+      lineage.send(asker.as(Fellow.SHARD), new Fellow.Forgotten(attempt, slot), context);
+    } else {
+      context.send(asker.as(Shard.CLIENT), new Shard.Forgotten(attempt, slot));
+    }
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */

@@ -222,6 +222,7 @@ public final class ShardModel implements SharedModel<Object> {
           }
         }
       }
+      case Fellow.Forgotten _ -> {}
       case Fellow.Seal seal -> {
         serves(member, IntStream.of(seal.slot()), seal.asker());
         watermarks.asked(member, seal);
@@ -261,10 +262,10 @@ public final class ShardModel implements SharedModel<Object> {
       Steps.willIf(due, actions, "refuse " + about, context -> tell(ballot, asker, context));
     }
     if (asker.face().equals(Shard.CLIENT) && ballot.mayBeAbridged()) {
-      actions.mishap("lose the results, and tell " + about, it -> ballot.tellForgotten(asker, it));
+      actions.mishap(
+          "lose the results, and tell " + about, it -> ballot.tellForgotten(asker, lineage, it));
     }
-    if (asker.face().equals(Shard.CLIENT)
-        && (held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
+    if ((held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
         && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
       actions.mishap("forget, and tell " + about, context -> forget(ballot, asker, context));
     }
@@ -394,10 +395,12 @@ public final class ShardModel implements SharedModel<Object> {
     }
   }
 
-  private void forget(Ballot ballot, Ref<?> asker, Context context) {
+  private void forget(Ballot ballot, Ref<?> asker, ModelContext context) {
     watermarks.seal(lineage.slots, ballot.attempt.stamp() + 1);
-    ballot.tellForgotten(asker, context);
-    hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
+    ballot.tellForgotten(asker, lineage, context);
+    if (asker.face().equals(Shard.CLIENT)) {
+      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
+    }
   }
 
   /** Only the owner has to answer, but a former owner's deposed leader may repeat a vote. */

@@ -81,6 +81,16 @@ public final class TableModel implements SharedModel<Table.Request> {
     return reigns.size();
   }
 
+  /**
+   * What a forced recovery does, and no table does by itself: ends every reign, and loses all the
+   * writes since these contents.
+   */
+  public void rollBack(Contents earlier, ModelContext step) {
+    List.copyOf(reigns.keySet()).forEach(node -> follow(node, Table.NO_LEADER, step));
+    leftContents = earlier;
+    leftWrites.clear();
+  }
+
   @Override
   public void receive(Table.Request request, Context context) {
     int node = context.self().node();

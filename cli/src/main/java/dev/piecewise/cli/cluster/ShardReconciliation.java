@@ -1,0 +1,151 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.audit.wire.Client;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.store.participant.Reconciler.UnrecordedSplit;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.ReconciliationReport;
+import dev.piecewise.store.server.node.ReconciliationReport.Slots;
+import dev.piecewise.store.server.node.ReconciliationReport.Transaction;
+import dev.piecewise.store.server.node.Ruling;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * The last step of {@code recover}, once every shard has a leader: gives each slot one owner again,
+ * and decides the transactions that the shards no longer can. A node does the work, and this polls
+ * it. On a healthy cluster it changes nothing.
+ */
+final class ShardReconciliation {
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  /** A repeated split needs the polls to go on, so its outcome is awaited only briefly. */
+  private static final Duration SPLIT_WAIT = Duration.ofMillis(500);
+
+  /**
+   * What was done. It is worth printing even if the time ran out.
+   *
+   * @param waitingFor if it is not done, the shards that had yet to be reconciled
+   */
+  record Report(
+      boolean done, List<Integer> waitingFor, List<Slots> slots, List<Transaction> transactions) {
+    List<String> sentences() {
+      var lines = new ArrayList<String>();
+      slots.forEach(repair -> lines.add(describe(repair)));
+      transactions.forEach(transaction -> lines.add(describe(transaction)));
+      if (done) {
+        lines.add(
+            "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
+                .formatted(transactions.stream().filter(Transaction::guessed).count()));
+      }
+      return lines;
+    }
+  }
+
+  private final Survey cluster;
+  private final String runId = UUID.randomUUID().toString();
+  private final Set<Slots> slots = new LinkedHashSet<>();
+  private final Map<String, Transaction> transactions = new LinkedHashMap<>();
+  private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
+
+  private ShardReconciliation(Survey cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Goes through the nodes that answered the survey, and changes to the next if one fails. */
+  static Report run(Survey cluster, Instant deadline) throws InterruptedException {
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
+    }
+    return new ShardReconciliation(cluster).runUntil(deadline);
+  }
+
+  private Report runUntil(Instant deadline) throws InterruptedException {
+    List<Integer> nodes = List.copyOf(cluster.reports().keySet());
+    List<Integer> waitingFor = List.of();
+    int failures = 0;
+    while (Instant.now().isBefore(deadline)) {
+      Optional<ReconciliationReport> answer = poll(nodes.get(failures % nodes.size()));
+      if (answer.isEmpty()) {
+        failures++;
+      } else {
+        slots.addAll(answer.get().slots());
+        answer.get().transactions().forEach(it -> transactions.put(it.attempt(), it));
+        waitingFor = answer.get().waitingFor();
+        if (answer.get().done()) {
+          return report(true, waitingFor);
+        }
+        orderSplits(answer.get().unrecordedSplits());
+      }
+      Thread.sleep(PAUSE);
+    }
+    return report(false, waitingFor);
+  }
+
+  /** If only this node's topology was behind, the directory has the split and changes nothing. */
+  private void orderSplits(List<UnrecordedSplit> unrecorded) throws InterruptedException {
+    for (UnrecordedSplit split : unrecorded) {
+      Petition petition =
+          splits.computeIfAbsent(split, it -> new Petition(List.of("SPLIT", it.shard(), it.at())));
+      if (petition.put(cluster, SPLIT_WAIT).result() != Ruling.State.PENDING) {
+        splits.remove(split);
+      }
+    }
+  }
+
+  private Optional<ReconciliationReport> poll(int node) {
+    try (var client = new Client(cluster.config().node(node).client().resolve(), SILENCE)) {
+      return client.call("PIECEWISE", "RECONCILE", runId) instanceof Reply.Bulk(String json)
+          ? Optional.of(Json.read(json, ReconciliationReport.class))
+          : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Report report(boolean done, List<Integer> waitingFor) {
+    return new Report(done, waitingFor, List.copyOf(slots), List.copyOf(transactions.values()));
+  }
+
+  private static String describe(Slots repair) {
+    String slots = "slots " + repair.first() + "-" + repair.last();
+    if (!repair.ownerHadLostThem()) {
+      return "Shard %d has deleted its stale copy of %s, which belong to shard %d."
+          .formatted(repair.staleHolder(), slots, repair.owner());
+    }
+    return "Shard %d had lost %s. It serves them again, with %s."
+        .formatted(
+            repair.owner(),
+            slots,
+            repair.staleHolder() == null
+                ? "the keys that it had left, which may be NONE"
+                : "the older keys that shard " + repair.staleHolder() + " had");
+  }
+
+  private static String describe(Transaction transaction) {
+    String decision =
+        transaction.guessed()
+            ? "GUESSED: aborted, though it may have committed on other shards"
+            : transaction.committed()
+                ? "Committed, as the outcome of its id shows"
+                : "Aborted, as one of its parts was declined";
+    return "%s: %s, keys %s on shards %s."
+        .formatted(
+            decision,
+            transaction.id() == null ? "no known id" : "id " + transaction.id(),
+            transaction.keys(),
+            transaction.shards());
+  }
+}

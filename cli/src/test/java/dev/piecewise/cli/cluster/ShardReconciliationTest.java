@@ -1,0 +1,181 @@
+package dev.piecewise.cli.cluster;
+
+import static dev.piecewise.cli.cluster.PlacementTest.insist;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The last step of {@code recover}, on real processes. Keys tagged b are in the lower half of the
+ * slots, and those tagged a in the upper half.
+ */
+class ShardReconciliationTest {
+  private static final String[] STILL = {"--no-balance", "--repair-after=3600"};
+  private static final List<Integer> LOWER_NODES = List.of(0, 1, 2);
+  private static final List<Integer> UPPER_NODES = List.of(3, 4, 5);
+
+  @TempDir Path dir;
+  @TempDir Path backups;
+
+  @Test
+  void keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      cluster.awaitHealthy();
+      backUpUndecidedVotes(cluster);
+      long collections = votesForgotten(cluster);
+      cluster.await("shard 0 forgets the votes", _ -> votesForgotten(cluster) > collections);
+      restore(cluster, UPPER_NODES);
+      cluster.await("both votes are orphaned", status -> status.orphaned() == 2);
+      assertThat(cluster.run("status").out()).contains("Run recover");
+
+      JsonNode decided = recover(cluster, "--json").json().at("/reconciliation/transactions");
+      assertThat(decided).hasSize(2);
+      assertThat(decided)
+          .filteredOn(it -> it.at("/keys/0").asText().equals("{a}plain"))
+          .singleElement()
+          .matches(it -> it.get("guessed").asBoolean() && !it.get("committed").asBoolean());
+      try (var client = cluster.connect(0)) {
+        insist(client, "SET", "{a}plain", "free");
+        // The outage may have made the coordinator withdraw the attempt, and try another later.
+        boolean committed = decided.findValuesAsText("basis").contains("outcome_record");
+        assertThat(insist(client, "EXISTS", "{a}paid"))
+            .isEqualTo(new Reply.Numeral(committed ? 1 : 0));
+      }
+      long before = votesForgotten(cluster);
+      cluster.await(
+          "votes are forgotten again",
+          status -> status.inDoubt() == 0 && votesForgotten(cluster) > before);
+    }
+  }
+
+  @Test
+  void aParentThatIsEmptyAgainLeavesItsChildsSlotsAlone() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL)) {
+      splitApart(cluster);
+      LOWER_NODES.forEach(cluster::kill);
+
+      assertThat(recover(cluster, "--lost", "0,1,2").out())
+          .contains("Shard 0 has deleted its stale copy of slots 8192-16383");
+      try (var client = cluster.connect(3)) {
+        assertThat(insist(client, "GET", "a")).isEqualTo(new Reply.Bulk("kept"));
+        assertThat(insist(client, "DBSIZE")).isEqualTo(new Reply.Numeral(1));
+      }
+    }
+  }
+
+  @Test
+  void aChildThatIsEmptyAgainServesItsSlots() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL)) {
+      splitApart(cluster);
+      UPPER_NODES.forEach(cluster::kill);
+
+      assertThat(recover(cluster, "--lost", "3,4,5").out())
+          .contains("Shard 1 had lost slots 8192-16383");
+      try (var client = cluster.connect(0)) {
+        assertThat(insist(client, "DBSIZE")).isEqualTo(new Reply.Numeral(1));
+        insist(client, "MSET", "a", "again", "b", "again");
+        assertThat(insist(client, "GET", "a")).isEqualTo(new Reply.Bulk("again"));
+      }
+    }
+  }
+
+  @Test
+  void aHealthyClusterUnderLoadIsLeftAsItIs() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var running = new AtomicBoolean(true);
+      var transfers = threads.submit(() -> transferWhile(running, cluster));
+      try {
+        var split = threads.submit(() -> cluster.run("split", 0).succeeds());
+        do {
+          JsonNode report = recover(cluster, "--json").json().get("reconciliation");
+          assertThat(report.get("slots")).isEmpty();
+          assertThat(report.get("transactions")).isEmpty();
+        } while (!split.isDone());
+        split.get();
+      } finally {
+        running.set(false);
+      }
+
+      try (var client = cluster.connect(0)) {
+        var total = new Reply.Bulk(transfers.get().toString());
+        assertThat(List.of(insist(client, "GET", "a"), insist(client, "GET", "c")))
+            .containsOnly(total);
+      }
+      assertThat(cluster.status().shards()).hasSize(3);
+      assertThat(cluster.marks("restored a seal", 0, 1, 2)).isZero();
+    }
+  }
+
+  /** Shard 0 is paused, so shard 1 cannot learn the decisions before its folders are copied. */
+  private void backUpUndecidedVotes(TestCluster cluster) throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var withId = cluster.connect(3);
+        var plain = cluster.connect(3)) {
+      insist(plain, "MGET", "a", "b");
+      LOWER_NODES.forEach(cluster::pause);
+      var first = threads.submit(() -> withId.call("TXN", "{b}id", "ADD", "{a}paid", "1"));
+      var second = threads.submit(() -> plain.call("MSET", "{a}plain", "1", "{b}plain", "1"));
+      cluster.await("shard 1 has voted", status -> status.inDoubt() == 2);
+      UPPER_NODES.forEach(cluster::pause);
+      for (int node : UPPER_NODES) {
+        DurabilityTest.copy(cluster.data(node), backups.resolve("node-" + node));
+      }
+      LOWER_NODES.forEach(cluster::resume);
+      UPPER_NODES.forEach(cluster::resume);
+      first.get();
+      second.get();
+    }
+    cluster.await("both are decided", status -> status.allHealthy() && status.inDoubt() == 0);
+  }
+
+  private void restore(TestCluster cluster, List<Integer> nodes) throws IOException {
+    nodes.forEach(cluster::kill);
+    for (int node : nodes) {
+      Folders.erase(cluster.data(node));
+      DurabilityTest.copy(backups.resolve("node-" + node), cluster.data(node));
+      cluster.start(node);
+    }
+  }
+
+  private static void splitApart(TestCluster cluster) throws Exception {
+    try (var client = cluster.connect(0)) {
+      insist(client, "MSET", "a", "kept", "b", "kept");
+    }
+    cluster.run("split", 0).succeeds();
+    cluster.run("move", 0, "--to", "0,1,2").succeeds();
+    cluster.run("move", 1, "--to", "3,4,5").succeeds();
+    cluster.awaitHealthy();
+  }
+
+  private static Integer transferWhile(AtomicBoolean running, TestCluster cluster)
+      throws Exception {
+    int sent = 0;
+    try (var client = cluster.connect(1)) {
+      do {
+        insist(client, "TXN", "t" + sent++, "ADD", "a", "1", "ADD", "c", "1");
+      } while (running.get());
+    }
+    return sent;
+  }
+
+  private static long votesForgotten(TestCluster cluster) {
+    return cluster.marks("forgot votes", 0, 1, 2);
+  }
+
+  private static Verb recover(TestCluster cluster, Object... flags) {
+    return cluster.run("recover", "--accept-data-loss", "--timeout", "90s", flags).succeeds();
+  }
+}

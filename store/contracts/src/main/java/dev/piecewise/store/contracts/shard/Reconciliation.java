@@ -1,0 +1,115 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How the shards are brought to agree again, after an operator has accepted that some of their
+ * tables went back in time. Orders go to every replica, and only the leader heeds them.
+ *
+ * <p>Most promises of {@link Shard} do not survive such a loss. These do: a shard never serves
+ * slots that its node's topology gives to another, every slot gets exactly one owner again, no key
+ * stays locked, and votes are garbage collected again. If no table went back, the only order that
+ * is ever due is {@link Inspect}, and it changes nothing.
+ */
+public final class Reconciliation {
+  public static final Interface<Order> SHARD = Interface.of("reconciled shard", Order.class);
+  public static final Interface<Input> RECONCILER = Interface.of("reconciler", Input.class);
+
+  private Reconciliation() {}
+
+  /** The address of a shard's replica on a node. */
+  public static Ref<Order> at(int node, int shard) {
+    return SHARD.at(node, Integer.toString(shard));
+  }
+
+  /** From the reconciler to a shard. */
+  public sealed interface Order {}
+
+  /**
+   * Answered by {@link State}. A shard that is being split also compares its position in the copy
+   * with its child's, and starts the copy again if one of them has gone back.
+   *
+   * @param forgottenBelow some shard has forgotten the attempts stamped below this, so every shard
+   *     has promised to refuse them. One that has lost that promise makes it again
+   */
+  public record Inspect(long round, long forgottenBelow, Ref<Input> reconciler) implements Order {}
+
+  /**
+   * Has a shard repeat a split that it has lost. If the owner has its slots, the shard only deletes
+   * its own stale rows; otherwise they are the best that remain, and it copies them over first.
+   *
+   * @param range the topology's range for the last slot that the shard holds
+   */
+  public record HandOver(ShardMap.Range range) implements Order {}
+
+  /** Has a shard that owns nothing take these slots, with whatever rows it has of them. */
+  public record Adopt(Span slots) implements Order {}
+
+  /** Looks for an id in this slot whose outcome the attempt wrote. Answered by {@link Evidence}. */
+  public record FindOutcome(Attempt attempt, int slot, Ref<Input> reconciler) implements Order {}
+
+  /** Decides an {@link Orphan}. */
+  public record ForceDecision(Attempt attempt, boolean commit) implements Order {}
+
+  /** To the reconciler. */
+  public sealed interface Input {}
+
+  /** From the operator: take the next step. The topology may be stale, but never early. */
+  public record Poll(ShardMap topology) implements Input {}
+
+  /**
+   * A shard's state, from a leader that still led after it was asked.
+   *
+   * @param held the slots that its own table says it owns
+   * @param splitPoints the first slots of the ranges that it knows to have been split off from it
+   * @param rangeStarts the first slots of all the ranges in its map of the cluster
+   * @param transferring whether it has given up slots that its child has not yet acknowledged
+   * @param unresolved how many of its undecided attempts may turn out to be orphans, or already are
+   * @param orphans the oldest few
+   */
+  public record State(
+      long round,
+      int shard,
+      Optional<Span> held,
+      List<Integer> splitPoints,
+      List<Integer> rangeStarts,
+      boolean transferring,
+      long forgottenBelow,
+      int unresolved,
+      List<Orphan> orphans)
+      implements Input {
+    public State {
+      splitPoints = List.copyOf(splitPoints);
+      rangeStarts = List.copyOf(rangeStarts);
+      orphans = List.copyOf(orphans);
+    }
+  }
+
+  /**
+   * An undecided attempt whose vote another shard has forgotten, so that it cannot be resolved.
+   *
+   * @param slots those of all its parts
+   * @param id the client's id, if it is in this shard's part
+   * @param keys those of this shard's part
+   * @param declined whether a part is known to have been declined, so that it cannot have committed
+   */
+  public record Orphan(
+      Attempt attempt,
+      List<Integer> slots,
+      Optional<Bytes> id,
+      List<Bytes> keys,
+      boolean declined) {
+    public Orphan {
+      slots = List.copyOf(slots);
+      keys = List.copyOf(keys);
+    }
+  }
+
+  /** The id whose outcome the attempt wrote, which proves that it committed; or none. */
+  public record Evidence(Attempt attempt, int slot, Optional<Bytes> id) implements Input {}
+}

@@ -1,0 +1,58 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Scans the ids of one slot for the outcome that an attempt wrote. Outcomes are kept far longer
+ * than votes, so this is often the only proof left that an attempt committed.
+ */
+final class OutcomeSearch {
+  private final Desk desk;
+  private final int pageRows;
+
+  /** Null unless the table is being asked. Other requests are dropped meanwhile, and resent. */
+  private Reconciliation.FindOutcome request;
+
+  OutcomeSearch(Desk desk, int pageRows) {
+    this.desk = desk;
+    this.pageRows = pageRows;
+  }
+
+  void begin(Reconciliation.FindOutcome order, Context context) {
+    if (request == null && desk.estate.owns(order.slot())) {
+      request = order;
+      scanFrom(RowKeys.idsIn(order.slot()).from(), context);
+    }
+  }
+
+  void scanned(List<Disk.Row> page, Context context) {
+    Optional<Bytes> id =
+        page.stream()
+            .filter(row -> ((Stored.Recorded) row.value()).isFrom(request.attempt()))
+            .map(row -> RowKeys.keyIn(row.key()))
+            .findFirst();
+    if (id.isEmpty() && page.size() == pageRows) {
+      scanFrom(RowKeys.after(page.getLast().key()), context);
+      return;
+    }
+    // A split may have taken the rows away during the scan.
+    if (desk.estate.owns(request.slot())) {
+      var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id);
+      desk.outbox.sendOnceConfirmed(request.reconciler(), evidence);
+    }
+    request = null;
+  }
+
+  private void scanFrom(Bytes row, Context context) {
+    Bytes end = RowKeys.idsIn(request.slot()).to();
+    desk.outbox.sendOnceDurable(
+        context.self(Table.REPLICA),
+        new Table.Scan(desk.reign, Question.OUTCOMES.id(), row, end, pageRows));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
+import dev.piecewise.store.contracts.shard.model.Errand;
+import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.participant.checks.RecoveryEnvironment.Loss;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tables go back in time, and what {@link Reconciliation} promises must hold all the same. */
+final class RecoveryChecks {
+  private static final int COORDINATORS_NODE = 99;
+  private static final Habits PERSISTENT = new Habits(2, false, true, Integer.MAX_VALUE);
+  private static final Bounds BOUNDS = Bounds.standard().crashes(1).duplicates(4).mishaps(2);
+
+  private RecoveryChecks() {}
+
+  static List<Check> all() {
+    return List.of(orphans(), afterSplits(), duringASplit(), lostTopology(), healthy());
+  }
+
+  private static Check orphans() {
+    return recovering("orphans", Loss.AFTER_VOTES_ARE_FORGOTTEN, 3, Workloads.PAYMENTS)
+        .reachesMark("was forced to commit", "was forced to abort", "restored a seal")
+        .search(Search.deep(BOUNDS, 300, 600));
+  }
+
+  private static Check afterSplits() {
+    return recovering(
+            "after-splits",
+            Loss.AFTER_THE_SPLITS,
+            2,
+            Workloads.SPLIT_LARGE,
+            Workloads.CUT,
+            Workloads.SECOND_CUT)
+        .reachesMark(
+            "repeated a split that the table lost",
+            "found that the child has its slots",
+            "adopted slots",
+            "restarted a copy")
+        .search(Search.deep(BOUNDS, 400, 1_000));
+  }
+
+  private static Check duringASplit() {
+    return recovering("during-a-split", Loss.DURING_A_SPLIT, 2, Workloads.SPLIT_IDS, Workloads.CUT)
+        .reachesMark("restarted a copy", "finished a split")
+        .search(Search.deep(BOUNDS, 500, 500));
+  }
+
+  private static Check lostTopology() {
+    return recovering(
+            "lost-topology", Loss.WITH_THE_TOPOLOGY, 2, Workloads.SPLIT_IDS, Workloads.CUT)
+        .reachesMark("repeated a split that the topology lost")
+        .search(Search.deep(BOUNDS, 600, 600));
+  }
+
+  /** No table goes back, leaders are deposed, and the operator runs the command at any time. */
+  private static Check healthy() {
+    ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10, 11)));
+    return assemble("healthy", Loss.NEVER, map, Workloads.SPLIT_IDS, Workloads.CUT)
+        .invariant("nothing is repaired or decided", RecoveryChecks::nothingIsRepaired)
+        .invariant("what is forgotten is sealed everywhere", RecoveryChecks::sealsAreInPlace)
+        .reaches("the command ends", view -> world(view).progress().done())
+        .reachesMark("finished a split", "forgot votes")
+        .search(Search.deep(BOUNDS.mishaps(6), 200, 800));
+  }
+
+  private static Check recovering(
+      String name, Loss loss, int shards, List<Errand> errands, Integer... cuts) {
+    ShardMap map =
+        ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(10 * it)).toList());
+    return assemble(name, loss, map, errands, cuts)
+        .patience(30_000)
+        .finishes(
+            "each slot has one owner, no key is locked, and every vote is forgotten",
+            view -> !world(view).hasLostData() || hasRecovered(view));
+  }
+
+  private static Check assemble(
+      String name, Loss loss, ShardMap map, List<Errand> errands, Integer... cuts) {
+    List<ShardMap.Owner> children =
+        IntStream.range(0, cuts.length)
+            .mapToObj(it -> new ShardMap.Owner(5 + it, List.of(50 + it), ShardMap.FOUNDING))
+            .toList();
+    List<ShardMap.Owner> shards = Stream.concat(map.owners().stream(), children.stream()).toList();
+    var addresses = new ArrayList<Ref<?>>();
+    addresses.add(Resharding.DIRECTOR.at(RecoveryEnvironment.OPERATORS_NODE));
+    addresses.add(Reconciliation.RECONCILER.at(RecoveryEnvironment.OPERATORS_NODE));
+    shards.forEach(
+        it -> it.nodes().forEach(node -> addresses.add(Table.REPLICA.at(node, it.name()))));
+    var opening = new TreeMap<Integer, Contents>();
+    map.ranges().forEach(range -> opening.put(range.owner().shard(), openingOf(range.slots())));
+    Piece participants =
+        shards.stream()
+            .map(shard -> Participants.reconciled(map, shard, Participants.ROOMY))
+            .reduce(Piece::and)
+            .orElseThrow();
+    Piece surroundings =
+        Piece.model("forced recovery")
+            .share(
+                () -> new RecoveryEnvironment(map, opening, children, List.of(cuts), loss),
+                addresses)
+            .and(Shards.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
+    Integer[] nodes = shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new);
+    return Check.named("participant.recovery." + name)
+        .of(loss == Loss.NEVER ? Shards.promising(participants, Workloads.OPENING) : participants)
+        .within(surroundings)
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK).onNodes(nodes))
+        .invariant(
+            "no shard serves slots that its topology gives to another",
+            view -> view.all(Participant.class).stream().allMatch(RecoveryChecks::keepsToTopology));
+  }
+
+  private static Contents openingOf(Span slots) {
+    var cells = new TreeMap<>(Workloads.OPENING);
+    cells.keySet().removeIf(key -> !slots.contains(Slots.of(key)));
+    return Contents.of(Participant.rowsOf(cells));
+  }
+
+  /** A child has its slots before the topology says so, and they then lie in its parent's range. */
+  private static boolean keepsToTopology(Participant participant) {
+    return participant.servedSlots().stream()
+        .allMatch(slots -> participant.map().rangeOf(slots.first()).last() >= slots.last());
+  }
+
+  private static boolean hasRecovered(View view) {
+    RecoveryEnvironment world = world(view);
+    return world.isAtRest()
+        && world.topology().ranges().stream().allMatch(range -> isServedWhole(range, view))
+        && Books.serving(view) == world.topology().ranges().size()
+        && Stream.of(Stored.Undecided.class, Stored.Cast.class, Stored.Bequest.class)
+            .allMatch(type -> world.values(type).findAny().isEmpty());
+  }
+
+  /** The owner serves exactly these slots, has no rows of others, and knows what it has. */
+  private static boolean isServedWhole(ShardMap.Range range, View view) {
+    RecoveryEnvironment world = world(view);
+    int shard = range.owner().shard();
+    Participant leader =
+        view.at(Shard.at(range.owner().nodes().getFirst(), shard), Participant.class);
+    List<Disk.Row> rows = world.rowsOf(shard);
+    var cells = world.valuesOf(shard, Stored.Data.class).map(Stored.Data::cell).toList();
+    return leader.servedSlots().equals(Optional.of(range.slots()))
+        && rows.stream()
+            .allMatch(row -> Participant.slotOf(row).stream().allMatch(range.slots()::contains))
+        && world.valuesOf(shard, Stored.Census.class).mapToLong(Stored.Census::keys).sum()
+            == cells.stream().filter(cell -> cell.isPresent()).count()
+        && world.valuesOf(shard, Stored.Body.class).count()
+            >= cells.stream().filter(cell -> cell.isOutline()).count();
+  }
+
+  private static boolean nothingIsRepaired(View view) {
+    var progress = world(view).progress();
+    return progress.repairs().isEmpty() && progress.decisions().isEmpty();
+  }
+
+  /** So the seal that an inspection carries never raises one. */
+  private static boolean sealsAreInPlace(View view) {
+    RecoveryEnvironment world = world(view);
+    return world.topology().owners().stream()
+        .map(owner -> world.valuesOf(owner.shard(), Stored.Watermarks.class))
+        .allMatch(marks -> marks.mapToLong(it -> it.sealedBelow()).sum() >= world.forgottenBelow());
+  }
+
+  private static RecoveryEnvironment world(View view) {
+    return view.only(RecoveryEnvironment.class);
+  }
+}

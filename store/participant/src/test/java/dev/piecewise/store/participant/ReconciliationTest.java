@@ -1,0 +1,261 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.OrphanResolver.Basis;
+import dev.piecewise.store.participant.OrphanResolver.Decision;
+import dev.piecewise.store.participant.Reconciler.SlotRepair;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the reconciler chooses, and which rows remain, after tables went back. Time is virtual. */
+class ReconciliationTest {
+  private static final Settings SETTINGS = Settings.production(Duration.ofHours(1));
+  private static final Ref<Reconciliation.Input> RECONCILER = Reconciliation.RECONCILER.at(2_000);
+  private static final Span UPPER = Span.ALL.from(Slots.COUNT / 2);
+
+  /** One key on each of three shards. The last is also in the upper half of the slots. */
+  private static final List<Bytes> KEYS = List.of(Bytes.of("b"), Bytes.of("c"), Bytes.of("a"));
+
+  private static final Bytes UPPER_KEY = KEYS.getLast();
+
+  private SimulatedStore store;
+  private ShardMap founding;
+  private ShardMap topology;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void anAttemptWithoutEvidenceIsAbortedAsAGuessAndVotesAreForgottenAgain(int shard) {
+    found(3, Map.of());
+    Participant leader = transactAndRollBack(List.of(add(0), add(1), add(2)), shard).getFirst();
+    store.run(new Op.Add(KEYS.get(1), 1));
+    pass(60);
+    assertThat(leader.status().orphaned()).isOne();
+    assertThat(read(KEYS.get(shard))).isEqualTo(Vote.Refused.BUSY);
+
+    assertThat(reconcile().decisions())
+        .extracting(Decision::keys, Decision::basis)
+        .containsExactly(tuple(List.of(KEYS.get(shard)), Basis.GUESS));
+    assertThat(read(KEYS.get(shard))).isEqualTo(value(null));
+    pass(60);
+    assertThat(store.tables).allMatch(table -> count(table, Stored.Cast.class) == 0);
+    assertThat(reconcile().decisions()).isEmpty();
+  }
+
+  @Test
+  void theOutcomeOfItsIdCommitsAnAttemptOnEveryShardThatHoldsIt() {
+    found(3, Map.of());
+    Bytes id = KEYS.getFirst();
+    var claim =
+        new Part.Claim(id, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED));
+    transactAndRollBack(List.of(new Part(Optional.of(claim), List.of()), add(1), add(2)), 1, 2);
+
+    assertThat(reconcile().decisions())
+        .extracting(Decision::id, Decision::shards, Decision::basis)
+        .containsExactly(tuple(Optional.of(id), List.of(1, 2), Basis.OUTCOME_RECORD));
+    assertThat(List.of(read(KEYS.get(1)), read(KEYS.get(2)))).containsOnly(value("1"));
+  }
+
+  @Test
+  void aDeclinedVoteAbortsAnAttemptWithoutAGuess() {
+    found(3, Map.of());
+    transactAndRollBack(List.of(add(0), Part.of(new Op.Add(KEYS.get(1), -1, 0)), add(2)), 1, 2);
+
+    assertThat(reconcile().decisions())
+        .extracting(Decision::basis)
+        .containsOnly(Basis.DECLINED_VOTE);
+    assertThat(read(KEYS.get(2))).isEqualTo(value(null));
+  }
+
+  @Test
+  void aStrayAnswerThatAnAttemptIsForgottenDecidesNothing() {
+    found(3, Map.of());
+    store.tables.get(1).pauseMicros = 100_000;
+    store.transact(List.of(add(0), add(1)), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(15));
+    Attempt attempt =
+        ((Stored.Undecided) store.tables.getFirst().rows.get(RowKeys.undecided(0))).attempt();
+    outside().send(Fellow.at(0, 0), new Fellow.Forgotten(attempt, add(1).slot()));
+    pass(1);
+
+    assertThat(store.simulation.marked("found an orphaned attempt")).isOne();
+    assertThat(List.of(read(KEYS.get(0)), read(KEYS.get(1)))).containsOnly(value("1"));
+  }
+
+  @Test
+  void aParentThatIsEmptyAgainSendsAClientWithTheFoundingMapToItsChild() {
+    splitAndOverwrite();
+    rollBack(0, Map.of());
+
+    assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
+    assertThat(reconcile().repairs())
+        .containsExactly(new SlotRepair(UPPER, 1, Optional.of(0), false));
+  }
+
+  @Test
+  void aParentThatWentBackDeletesItsStaleRowsAndLeavesTheChildsAlone() {
+    rollBack(0, splitAndOverwrite());
+    reconcile();
+
+    assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
+    assertThat(count(store.tables.getFirst(), Stored.Data.class)).isZero();
+    assertThat(census(0)).isZero();
+  }
+
+  @Test
+  void aChildThatIsEmptyAgainGetsTheRowsOfAParentThatWentBackToo() {
+    rollBack(0, splitAndOverwrite());
+    rollBack(1, Map.of());
+
+    assertThat(reconcile().repairs())
+        .containsExactly(new SlotRepair(UPPER, 1, Optional.of(0), true));
+    assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
+  }
+
+  @Test
+  void aChildKeepsWhatItHadOfTheCopyExceptAValueWithoutItsBody() {
+    var cells = new HashMap<Bytes, Cell>();
+    Cell small = Cell.ABSENT.holding(Bytes.of("old"));
+    IntStream.range(0, 1_000).forEach(it -> cells.put(Bytes.of("{a}" + it), small));
+    found(1, cells);
+    List<Bytes> large = List.of(Bytes.of("{a}whole"), Bytes.of("{a}torn"));
+    large.forEach(key -> store.run(new Op.Set(key, Bytes.of("x".repeat(2_000)))));
+    split();
+    var partial = new TreeMap<>(store.tables.get(1).rows);
+    partial.keySet().removeAll(List.of(RowKeys.DEED, RowKeys.CENSUS));
+    partial.remove(RowKeys.bodyOf(RowKeys.data(large.getLast())));
+    rollBack(1, partial);
+
+    assertThat(reconcile().repairs())
+        .containsExactly(new SlotRepair(UPPER, 1, Optional.empty(), true));
+    assertThat(census(1)).isEqualTo(1_001);
+    assertThat(read(large.getFirst())).isEqualTo(value("x".repeat(2_000)));
+    assertThat(read(large.getLast())).isEqualTo(value(null));
+  }
+
+  private void found(int shards, Map<Bytes, Cell> cells) {
+    store = new SimulatedStore(shards, cells, SETTINGS);
+    int follower = Simulation.FIRST_FOLLOWER;
+    founding =
+        ShardMap.even(
+            IntStream.range(0, shards)
+                .mapToObj(it -> List.of(it, follower, follower + 1))
+                .toList());
+    topology = founding;
+    pass(1);
+  }
+
+  /** The tables go back to when they had the vote and not the decision, a minute later. */
+  private List<Participant> transactAndRollBack(List<Part> parts, int... shards) {
+    store.transact(parts, _ -> {});
+    store.simulation.runFor(Duration.ofMillis(15));
+    var backups = store.tables.stream().map(table -> new TreeMap<>(table.rows)).toList();
+    pass(60);
+    return IntStream.of(shards).mapToObj(shard -> rollBack(shard, backups.get(shard))).toList();
+  }
+
+  /** Returns the parent's table from before the split. The store's client does not hear of it. */
+  private Map<Bytes, Object> splitAndOverwrite() {
+    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("old"))));
+    var before = new TreeMap<>(store.tables.getFirst().rows);
+    split();
+    var cell = new Stored.Data(Cell.ABSENT.holding(Bytes.of("new")));
+    store.tables.get(1).rows.put(RowKeys.data(UPPER_KEY), cell);
+    return before;
+  }
+
+  private void split() {
+    store.split(UPPER.first());
+    pass(1);
+    var done = (Resharding.SplitDone) store.reports.getLast();
+    var child = new ShardMap.Owner(1, List.of(1), ShardMap.FOUNDING);
+    topology = founding.with(new ShardMap.Range(UPPER, child, done.epoch()));
+  }
+
+  private Participant rollBack(int shard, Map<Bytes, Object> rows) {
+    Ref<?> address = Shard.at(shard, shard);
+    outside().send(address.as(Table.CLIENT), new Table.Follow(Table.NO_LEADER));
+    pass(1);
+    var participant = new Participant(founding, shard, SETTINGS);
+    store.simulation.add(participant, address, Participant.INTERFACES);
+    participant.receive(new Resharding.Chart(topology), store.simulation.contextOf(address));
+    store.tables.set(shard, new SteadyTable(rows));
+    store.simulation.add(
+        store.tables.get(shard), address.as(Table.REPLICA), List.of(Table.REPLICA));
+    pass(1);
+    return participant;
+  }
+
+  private Reconciler.Progress reconcile() {
+    var reconciler = new Reconciler();
+    store.simulation.add(
+        (input, context) -> reconciler.receive((Reconciliation.Input) input, context),
+        RECONCILER,
+        Reconciler.INTERFACES);
+    for (int poll = 0; poll < 100 && !reconciler.progress().done(); poll++) {
+      outside().send(RECONCILER, new Reconciliation.Poll(topology));
+      store.simulation.runFor(Duration.ofMillis(50));
+    }
+    assertThat(reconciler.progress().done()).isTrue();
+    return reconciler.progress();
+  }
+
+  private Vote read(Bytes key) {
+    var votes = new ArrayList<Vote>();
+    store.read(Part.of(new Op.Get(key)), votes::addAll);
+    pass(2);
+    return votes.getFirst();
+  }
+
+  private void pass(int seconds) {
+    store.simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private Context outside() {
+    return store.simulation.contextOf(Shard.CLIENT.at(1_000));
+  }
+
+  private long census(int shard) {
+    return ((Stored.Census) store.tables.get(shard).rows.get(RowKeys.CENSUS)).keys();
+  }
+
+  private static Part add(int shard) {
+    return Part.of(new Op.Add(KEYS.get(shard), 1));
+  }
+
+  private static Vote value(String text) {
+    return new Vote.Yes(List.of(new Result.Value(Optional.ofNullable(text).map(Bytes::of))));
+  }
+
+  private static long count(SteadyTable table, Class<?> type) {
+    return table.rows.values().stream().filter(type::isInstance).count();
+  }
+}
