@@ -46,7 +46,8 @@ Every check starts from one set of founding disks, and an older disk is an earli
 replicas with equal terms and one foreign command, and the checker reports "every replica applies the same commands" at once. The same search passes with one history.
 **The fix lies below the checked machines**, so that test shows the assumption and will always find the violation, and there is no trace with a patch.
 `BootstrapRulesTest` instead runs the real rules on all 625 mixes of five kinds of folder on four nodes, in every order and with every set of silent peers. It treats
-one round of questions as atomic. `BootstrapTest` covers real processes.
+one round of questions as atomic. `BootstrapTest` covers real processes. We also killed all three founders eight times, within 0.3 s of the
+first one beginning to store the id. It had stored it in five runs and not in three, and each time the next start gave one serving cluster.
 
 The checker has no durations, so it cannot tell a retention of two seconds from one of an hour. The audit used `up`, which draws a random name and gives
 all nodes one file.
