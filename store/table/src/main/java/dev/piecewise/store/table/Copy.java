@@ -3,12 +3,16 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 
 /** A copy of another replica's rows that is under way, in key order. */
 final class Copy {
   /** Reminds that the chunk which was asked for has not come. */
   record Overdue() {}
+
+  /** Reminds that the next burst of chunks may begin. */
+  record BurstDue() {}
 
   private final TableSettings settings;
   private final int source;
@@ -23,6 +27,11 @@ final class Copy {
   private long position = Long.MAX_VALUE;
 
   private int attempts;
+
+  /** The size of the chunks of this burst. While that is at the limit, no chunk is asked for. */
+  private long burstBytes;
+
+  private boolean burstDue = true;
 
   Copy(TableSettings settings, int source, long atLeast) {
     this.settings = settings;
@@ -54,12 +63,34 @@ final class Copy {
     attempts = 0;
     table.replaceRange(chunk, context.disk());
     if (!next.equals(Table.END)) {
-      ask(context);
+      chunk.rows().forEach(row -> burstBytes += Sizes.of(row.key(), row.value()));
+      askOrWait(context);
       return false;
     }
     Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
     table.skipTo(position, context.disk());
     return true;
+  }
+
+  void onBurstDue(Context context) {
+    burstDue = true;
+    if (burstBytes >= settings.burstBytes()) {
+      askOrWait(context);
+    }
+  }
+
+  private void askOrWait(Context context) {
+    if (burstBytes >= settings.burstBytes()) {
+      if (!burstDue) {
+        context.mark("table copy throttled");
+        context.cancel(new Overdue());
+        return;
+      }
+      burstBytes = 0;
+      burstDue = false;
+      context.setTimer(new BurstDue(), settings.burstInterval());
+    }
+    ask(context);
   }
 }

@@ -101,6 +101,7 @@ public final class TableReplica implements Machine<Object> {
         endCopy(context);
       }
       case Copy.Overdue() -> copy.ask(context);
+      case Copy.BurstDue() -> copy.onBurstDue(context);
       case ReadyToOpen() -> open(context);
       default -> Machine.super.remind(reminder, context);
     }
@@ -154,6 +155,7 @@ public final class TableReplica implements Machine<Object> {
 
   private void endCopy(Context context) {
     copy = null;
+    context.cancel(new Copy.BurstDue());
     context.disk().sync(new ReadyToOpen());
   }
 

@@ -11,6 +11,9 @@ import java.time.Duration;
  * @param chunkBytes a chunk of a copy ends with the row that takes it to this size
  * @param chunkTimeout how long to wait for a chunk before asking again
  * @param chunkAttempts how often to ask for one chunk before giving the copy up
+ * @param burstBytes a copy takes chunks of about this size in all, and then waits for
+ * @param burstInterval to pass since that burst began. A faster copy would outrun the node's
+ *     storage, and a node whose storage is behind drops its peers' messages, chunks included.
  */
 public record TableSettings(
     long saveAfterCommands,
@@ -18,7 +21,9 @@ public record TableSettings(
     Duration saveAfter,
     int chunkBytes,
     Duration chunkTimeout,
-    int chunkAttempts) {
+    int chunkAttempts,
+    long burstBytes,
+    Duration burstInterval) {
   private static final long NODE_UNSAVED_BYTES = 512L << 20;
   private static final int NODE_CHUNK_BYTES = 512 << 10;
   private static final int LEAST_CHUNK_BYTES = 8 << 10;
@@ -30,7 +35,14 @@ public record TableSettings(
   /** Production settings, except for how many commands come between syncs. */
   public static TableSettings savingEvery(long commands) {
     return new TableSettings(
-        commands, 32 << 20, Duration.ofSeconds(30), 128 << 10, Duration.ofSeconds(1), 5);
+        commands,
+        32 << 20,
+        Duration.ofSeconds(30),
+        128 << 10,
+        Duration.ofSeconds(1),
+        5,
+        4 << 20,
+        Duration.ofMillis(125));
   }
 
   /**
@@ -42,6 +54,13 @@ public record TableSettings(
     int chunkShare = Math.clamp(NODE_CHUNK_BYTES / replicas, LEAST_CHUNK_BYTES, chunkBytes);
     long unsavedBytes = Math.min(saveAfterBytes, NODE_UNSAVED_BYTES / replicas);
     return new TableSettings(
-        saveAfterCommands, unsavedBytes, saveAfter, chunkShare, chunkTimeout, chunkAttempts);
+        saveAfterCommands,
+        unsavedBytes,
+        saveAfter,
+        chunkShare,
+        chunkTimeout,
+        chunkAttempts,
+        burstBytes,
+        burstInterval);
   }
 }

@@ -19,7 +19,8 @@ class PacingTest {
   private static final int CHUNK_BYTES = 10_000;
   private static final Duration ANY = Duration.ofSeconds(1);
   private static final TableSettings SETTINGS =
-      new TableSettings(SAVE_AFTER_COMMANDS, SAVE_AFTER_BYTES, ANY, CHUNK_BYTES, ANY, 2);
+      new TableSettings(
+          SAVE_AFTER_COMMANDS, SAVE_AFTER_BYTES, ANY, CHUNK_BYTES, ANY, 2, Long.MAX_VALUE, ANY);
 
   private record Large(int approximateBytes) implements Table.Sized {}
 

@@ -17,7 +17,17 @@ public final class RealTables {
 
   /** One row to a chunk, and two tries for each. */
   public static TableSettings tiny(int saveAfterCommands) {
-    return new TableSettings(saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2);
+    return tiny(saveAfterCommands, Long.MAX_VALUE);
+  }
+
+  /** The same, but each row uses up a burst, so copies wait for timers. */
+  static TableSettings throttled(long saveAfterCommands) {
+    return tiny(saveAfterCommands, 1);
+  }
+
+  private static TableSettings tiny(long saveAfterCommands, long burstBytes) {
+    return new TableSettings(
+        saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, burstBytes, ANY_TIME);
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {

@@ -19,6 +19,7 @@ import dev.piecewise.store.contracts.table.model.AnyTableClient;
 import dev.piecewise.store.contracts.table.model.AnyTableClient.Demand;
 import dev.piecewise.store.contracts.table.model.Contents;
 import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.table.TableSettings;
 import java.util.List;
 
 /**
@@ -75,13 +76,17 @@ public final class TableChecks implements Suite {
             .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
             .reachesMark("table copied", "table copy given up")
             .search(Search.deep(LARGE, 10_000, 400)),
-        progress("table.progress.copies", TWO, TWO_WRITES, 2)
+        progress("table.progress.copies", TWO, TWO_WRITES, RealTables.tiny(2))
             .reachesMark("table copied")
             .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
-        progress("table.progress.deep", THREE, BUSY, 2)
+        progress("table.progress.deep", THREE, BUSY, RealTables.tiny(2))
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark("table copied")
             .search(Search.deep(LARGE, 4_000, 300)),
+        progress("table.progress.throttled", THREE, BUSY, RealTables.throttled(2))
+            .invariant("no row is behind its table's position", TableStates::noRowIsBehind)
+            .reachesMark("table copied", "table copy throttled", "table copy given up")
+            .search(Search.deep(LARGE, 2_000, 300)),
         Check.named("table.model-keeps-promises")
             .of(Tables.promising(Tables.model(NAME, THREE, Contents.EMPTY), Contents.EMPTY))
             .within(Tables.anyClient(NAME, THREE, new Demand(ONE_KEY, 2, 1, 1, 0, false)))
@@ -105,7 +110,7 @@ public final class TableChecks implements Suite {
   }
 
   private static Check refinement(String name, List<Integer> nodes, Demand demand, int saveEvery) {
-    return asked(name, tables(nodes, saveEvery), nodes, demand)
+    return asked(name, tables(nodes, RealTables.tiny(saveEvery)), nodes, demand)
         .refines(Tables.model(NAME, nodes, Contents.EMPTY));
   }
 
@@ -117,8 +122,9 @@ public final class TableChecks implements Suite {
         .invariant("no row is behind its table's position", TableStates::noRowIsBehind);
   }
 
-  private static Check progress(String name, List<Integer> nodes, Demand demand, int saveEvery) {
-    return asked(name, tables(nodes, saveEvery), nodes, demand)
+  private static Check progress(
+      String name, List<Integer> nodes, Demand demand, TableSettings settings) {
+    return asked(name, tables(nodes, settings), nodes, demand)
         .patience(10_000)
         .finishes(
             "a leader has all its answers, and every replica has saved the whole log",
@@ -132,8 +138,8 @@ public final class TableChecks implements Suite {
         .faults(FAULTS);
   }
 
-  private static Piece tables(List<Integer> nodes, int saveEvery) {
-    return RealTables.stacked(replicas(nodes, saveEvery), Logs.model(NAME, nodes));
+  private static Piece tables(List<Integer> nodes, TableSettings settings) {
+    return RealTables.stacked(RealTables.replicas(NAME, nodes, settings), Logs.model(NAME, nodes));
   }
 
   private static Piece replicas(List<Integer> nodes, int saveEvery) {
