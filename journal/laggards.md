@@ -16,6 +16,19 @@ killed, and four rounds of 100,000 writes of 4,000 bytes:
 The share is worked out from the shards at the founding, so it is too generous after many splits. A copy that takes longer than its share lasts starts again, and if that is true
 of all a node's copies at once, none ends. Letting copies take turns would cure it, and needs a machine for the node that the table's checks would have to include.
 
+## When a follower counts as dead
+
+An independent review found that one suspicion, which takes 50 to 300 ms, switched a leader to the smaller limit, and that the same step cut the log. A follower that was copying then finished behind the
+log's base, and began again. In the review's run, a shard of 15.6 million keys under 3.5 MiB/s of writes was repaired in 30 s when undisturbed. When the copier was paused for 0.4 s every 10 s, it was not repaired after 105 s and three whole copies.
+
+Suspicion has to be quick, because elections wait for it, and a false one costs little there. Cutting the log cannot be undone. So the leader now keeps the larger limit until a follower has been unreachable for 20 more heartbeats, which is 10 s.
+That is longer than the 5 s after which a copier gives up by itself. Using the larger limit for all would have been simpler, but would keep four times as much or more for a dead node. With the same pauses,
+the repair now took one copy in each of two runs, and 30 and 36 s.
+
+The checker missed this because it breaks no promise: once faults stop, the next copy succeeds. Most checks also keep nothing for any follower. The audit's shards are small, and it does not count copies.
+`replication.safety.short-silence` now demands that no follower needs a snapshot in a run with fewer heartbeats than the grace period. It found the old behaviour in 67 runs, and the trace is `suspicion-cuts-the-log`.
+`CatchUpTest` pauses a real follower for 5 s, and fails without the grace period.
+
 ## How fast a copy goes
 
 Each copier asks for one chunk at a time, so a node under repair has as many in flight as it has replicas, and a client's request queues behind them on the source's event loop.

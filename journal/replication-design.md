@@ -17,7 +17,7 @@ commit on acknowledgements that arrive after its successor has committed much mo
 
 The first version had no flow control towards the client. A follower that returned after a long absence would have moved its whole
 backlog from disk into the table's queue. Pacing by `Saved` would have allowed 32 MiB a shard, since the table flushes that
-rarely. The client now sends `Taken` every 256 commands, and a follower stays within 1,024 of it.
+rarely. The client now sends `Taken` every 256 commands, and a follower stays within 1,024 of it. A [limit in bytes](byte-budgets.md) came later.
 
 ## One kind of bookkeeping entry
 
