@@ -25,6 +25,7 @@ the suspect holds it. A power cut of the whole cluster heals by itself, since ev
 - **Incarnations have no order**, so a late answer can make the leader believe in a dead one again. We first meant to fence that.
   It needs no fence: what the dead one said was true when it said it. The price is one needless entry for each such flip. One
   random run that mixed many old and new answers had about 50 such entries; on a TCP connection they do not mix.
+  That argument was wrong for an earlier incarnation that is still alive, and [there is now a fence](duplicate-ids.md).
 - **No stored vote.** A replica votes only in the act of entering a term. Raft's `votedFor` would be wrong here anyway: a
   candidate on an older disk can stand in the same term twice, and would be given the same vote twice.
 - **Trusted means repaired.** The table's disk can be older than the log's base while the log is whole. Such a replica calls

@@ -15,6 +15,7 @@ public enum ReplicaCondition {
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
+  FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
   /** The group has a leader, which this replica does not follow. */
   CUT_OFF("not hearing from the leader"),
@@ -39,7 +40,10 @@ public enum ReplicaCondition {
       case NO_LOG -> NO_LOG;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;
-      case CAUGHT_UP -> leader.map(it -> beside(it, copy.get())).orElse(WELL);
+      case CAUGHT_UP ->
+          leader
+              .map(it -> copy.get().isFencedBy(it, node.id()) ? FENCED : beside(it, copy.get()))
+              .orElse(WELL);
     };
   }
 

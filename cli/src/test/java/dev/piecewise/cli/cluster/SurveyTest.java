@@ -30,7 +30,7 @@ class SurveyTest {
       var leading =
           List.of(
               new NodeReport.Replica(
-                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0, 0));
+                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0, 0, Map.of()));
       var report =
           new NodeReport(
               config.identity(),

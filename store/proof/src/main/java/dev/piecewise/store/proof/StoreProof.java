@@ -81,7 +81,8 @@ public final class StoreProof implements Suite {
 
   /**
    * The components' checks that can be added up. Progress does not compose, and a check that spares
-   * its piece some kind of crash cannot vouch for it to one that does not. Those still run.
+   * its piece some kind of crash cannot vouch for it to one that does not. The checks of duplicate
+   * ids wrap each replica in another machine, which the plan is not about. All those still run.
    */
   private static List<Check> evidence() {
     Stream<Check> components =
@@ -97,6 +98,7 @@ public final class StoreProof implements Suite {
         .filter(check -> check.occasion() == Check.Occasion.ALWAYS)
         .filter(check -> check.kind() != Check.Kind.PROGRESS)
         .filter(check -> check.faults().crashes().equals(Cluster.FAULTS.crashes()))
+        .filter(check -> !check.name().startsWith("replication.safety.duplicate-id"))
         .toList();
   }
 

@@ -187,14 +187,14 @@ final class Election {
   }
 
   private boolean count(Witness witness) {
-    if (!witness.trusted() && !witness.listed()) {
+    if ((witness.isSuspect() && !witness.listed()) || log.lastMark().fences(witness)) {
       return false;
     }
     inFavour.put(witness.node(), witness);
     return log.members()
         .isQuorum(
             inFavour::containsKey,
-            node -> inFavour.containsKey(node) && inFavour.get(node).trusted());
+            node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
   }
 
   /** Until its removal commits, a replica may have the only log that can win (§4.2.2). */

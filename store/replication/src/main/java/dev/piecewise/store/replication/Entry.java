@@ -1,6 +1,10 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.store.contracts.log.Log;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 
 /** What the log holds at one index. */
 public sealed interface Entry {
@@ -16,13 +20,68 @@ public sealed interface Entry {
 
   /**
    * All that Raft knows at one index. It serves as the entry that opens each term, as a change of
-   * members, as the entry that clears a suspect, and as the summary of a forgotten prefix.
+   * members, as the entry that registers a suspect, and as the summary of a forgotten prefix.
    *
    * @param position how many commands there are up to this index
+   * @param registrations the latest for each node, in order of node
    */
-  record Mark(long index, long term, long position, Membership members) implements Entry {
+  record Mark(
+      long index, long term, long position, Membership members, List<Registration> registrations)
+      implements Entry {
+    public Mark {
+      registrations = List.copyOf(registrations);
+    }
+
     Point point() {
       return new Point(index, term);
+    }
+
+    /** This mark, registering those of some incarnations that it lacks. */
+    Mark registering(Collection<Witness> witnesses) {
+      var all = new ArrayList<>(registrations);
+      for (Witness witness : witnesses) {
+        if (lacks(witness)) {
+          all.removeIf(each -> each.node() == witness.node());
+          all.add(new Registration(witness.node(), witness.incarnation(), index));
+        }
+      }
+      all.sort(Comparator.comparing(Registration::node));
+      return new Mark(index, term, position, members, all);
+    }
+
+    /** Whether an incarnation needs a new registration before it can be trusted. */
+    boolean lacks(Witness witness) {
+      return !registers(witness) && !trusts(witness);
+    }
+
+    boolean registers(Witness witness) {
+      Registration registration = registrationOf(witness.node());
+      return registration != null && registration.incarnation() == witness.incarnation();
+    }
+
+    /** A node's registration, or null. */
+    Registration registrationOf(int node) {
+      for (int i = 0; i < registrations.size(); i++) {
+        if (registrations.get(i).node() == node) {
+          return registrations.get(i);
+        }
+      }
+      return null;
+    }
+
+    long epochOf(int node) {
+      Registration registration = registrationOf(node);
+      return registration == null ? Registration.NO_EPOCH : registration.epoch();
+    }
+
+    /** Whether a replica has been cleared, and no other has been registered for its node since. */
+    boolean trusts(Witness witness) {
+      return !witness.isSuspect() && witness.epoch() >= epochOf(witness.node());
+    }
+
+    /** Whether a replica was cleared once, but another has been registered for its node since. */
+    boolean fences(Witness witness) {
+      return !witness.isSuspect() && !trusts(witness);
     }
   }
 }

@@ -44,9 +44,9 @@ final class Follower {
     verify(append.previous().index() + entries.size(), context);
     log.commitUpTo(Math.min(append.commit(), verified));
     forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
-    if (append.cleared().filter(cleared -> cleared == self.incarnation()).isPresent()
+    if (append.cleared().filter(cleared -> cleared.incarnation() == self.incarnation()).isPresent()
         && client.hasCaughtUp()) {
-      self.becomeTrusted(context);
+      self.becomeTrusted(append.cleared().orElseThrow(), context);
     }
     // New entries are acknowledged once they are synced, but a read need not wait for the disk.
     boolean urgent = append.entries().isEmpty() || append.round() > round;

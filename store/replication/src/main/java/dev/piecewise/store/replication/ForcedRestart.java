@@ -44,7 +44,9 @@ final class ForcedRestart {
     Require.ofSender(request.members().contains(self.node()), "a forced replica is a member");
     long own = Math.max(self.term(), Math.max(log.lastIndex(), client.applied()));
     long start = Math.max(own, request.highest()) + GAP;
-    var target = new Mark(start, start, start, Membership.of(request.members()));
+    var target =
+        new Mark(
+            start, start, start, Membership.of(request.members()), log.lastMark().registrations());
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);
     context.disk().sync(Reminder.Plain.RESTART_SYNCED);

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -41,13 +42,15 @@ final class Leader {
     openingIndex = log.lastIndex() + 1;
   }
 
-  /** The voters started before the opening mark is written, so it will clear those in doubt. */
+  /** The voters started before the opening mark is written, so it can register them. */
   void begin(Collection<Witness> voters, Context context) {
     peers.track(List.of(), context);
     voters.stream()
         .filter(voter -> peers.at(voter.node()) != null)
         .forEach(voter -> peers.at(voter.node()).meet(voter));
-    appendMark(log.members(), context);
+    var present = new ArrayList<>(voters);
+    present.add(self.witness());
+    append(nextMark(log.members()).registering(present), context);
     context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
   }
 
@@ -142,10 +145,10 @@ final class Leader {
     if (peer == null) {
       return;
     }
-    boolean newSuspect = peer.meet(reply.from());
+    peer.meet(reply.from());
     peer.onReply(reply, news(), context);
-    if (newSuspect) {
-      appendMark(log.members(), context);
+    if (shouldRegister(reply, peer, context)) {
+      append(nextMark(log.members()).registering(List.of(reply.from())), context);
     }
     pump(peer, news(), context);
     long concluded = log.commitIndex() + roundConfirmed;
@@ -153,6 +156,23 @@ final class Leader {
     if (log.commitIndex() + roundConfirmed > concluded && understudy.onDecisive(peer, context)) {
       pump(context);
     }
+  }
+
+  /**
+   * Incarnations have no order, and a late answer from a dead one must not fence its successor. So
+   * the sender must have been alive after the present registration was written. A fenced process
+   * gets its place back only if that can commit, or it would stop a log that works.
+   */
+  private boolean shouldRegister(Raft.Reply reply, Peer peer, Context context) {
+    Mark last = log.lastMark();
+    if (!last.lacks(reply.from()) || reply.index() < last.epochOf(peer.node())) {
+      return false;
+    }
+    if (peer.isFenced()) {
+      context.mark("fenced replica answered");
+      return peers.hasReachableQuorumWithout(peer.node());
+    }
+    return true;
   }
 
   /** Whoever polls has restarted or lost sight of this leader, and need not wait for a beat. */
@@ -202,7 +222,7 @@ final class Leader {
         && isEstablished()
         && log.durableIndex() >= openingIndex
         && client.isWhole()) {
-      self.becomeTrusted(context);
+      self.becomeTrusted(log.lastMark().registrationOf(self.node()), context);
       any = true;
     }
     for (Peer peer : peers.all()) {
@@ -238,9 +258,17 @@ final class Leader {
   }
 
   private void appendMark(Membership members, Context context) {
+    append(nextMark(members), context);
+  }
+
+  private Mark nextMark(Membership members) {
     long last = log.lastIndex();
-    var mark = new Mark(last + 1, self.term(), log.positionAt(last), members);
-    log.appendAfter(last, List.of(mark), context.disk());
+    return new Mark(
+        last + 1, self.term(), log.positionAt(last), members, log.lastMark().registrations());
+  }
+
+  private void append(Mark mark, Context context) {
+    log.appendAfter(log.lastIndex(), List.of(mark), context.disk());
     understudy.stopGathering(context);
     log.sync(context.disk());
     pump(context);

@@ -21,13 +21,13 @@ final class Peer {
   private final Pipeline pipeline;
 
   /**
-   * Who answered last, or null. Incarnations have no order, so a late answer can bring back a dead
-   * one. That is safe, since what it says was true, and the next answer undoes it.
+   * Who answered last, or null. A late answer can bring back a dead incarnation, and another
+   * process with the same id a live one. The log's registration decides whether it counts.
    */
   private Witness witness;
 
-  /** For a suspect, an entry that was written after it started; otherwise 0. */
-  private long clearingIndex;
+  /** The registration by which this leader has cleared that incarnation, until it knows. */
+  private Registration cleared;
 
   private long roundSent;
   private long roundAnswered;
@@ -58,7 +58,15 @@ final class Peer {
   }
 
   boolean isTrusted() {
-    return witness != null && (witness.trusted() || clearingIndex == 0);
+    return witness != null && (cleared != null || knowsItIsTrusted());
+  }
+
+  boolean isFenced() {
+    return witness != null && cleared == null && log.lastMark().fences(witness);
+  }
+
+  private boolean knowsItIsTrusted() {
+    return log.lastMark().trusts(witness);
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */
@@ -77,33 +85,34 @@ final class Peer {
 
   /** Whether it says itself that it is trusted, and is within a window of an index. */
   boolean keepsUpWith(long index) {
-    return witness != null && witness.trusted() && isReachable() && pipeline.hasSent(index);
+    return witness != null && knowsItIsTrusted() && isReachable() && pipeline.hasSent(index);
   }
 
-  /** Returns whether it is a new suspect, for which the caller must append the next entry now. */
-  boolean meet(Witness from) {
+  void meet(Witness from) {
     if (witness != null && witness.incarnation() == from.incarnation()) {
-      if (from.trusted()) {
+      if (!from.isSuspect()) {
         witness = from;
-        clearingIndex = 0;
-      } else if (from.listed() && !witness.trusted()) {
+        cleared = knowsItIsTrusted() ? null : cleared;
+      } else if (from.listed() && witness.isSuspect()) {
         witness = from;
       }
-      return false;
+      return;
     }
     witness = from;
     pipeline.onRestart();
     roundAnswered = 0;
-    clearingIndex = from.trusted() ? 0 : log.lastIndex() + 1;
-    return !from.trusted();
+    cleared = null;
   }
 
   /** Clears a suspect that holds its entry, once that has committed. Returns whether it did. */
   boolean tryToClear() {
-    if (clearingIndex == 0 || Math.min(matched(), log.commitIndex()) < clearingIndex) {
+    if (witness == null || isTrusted() || !log.lastMark().registers(witness)) {
       return false;
     }
-    clearingIndex = 0;
+    if (Math.min(matched(), log.commitIndex()) < log.lastMark().epochOf(node)) {
+      return false;
+    }
+    cleared = log.lastMark().registrationOf(node);
     return true;
   }
 
@@ -175,8 +184,6 @@ final class Peer {
   }
 
   private void append(Point previous, List<Entry> entries, News news, Context context) {
-    Optional<Long> cleared =
-        isTrusted() && !witness.trusted() ? Optional.of(witness.incarnation()) : Optional.empty();
     roundSent = news.awaited() ? news.round() : roundSent;
     var append =
         new Raft.Append(
@@ -187,7 +194,7 @@ final class Peer {
             log.commitIndex(),
             news.forgettable(),
             roundSent,
-            cleared);
+            Optional.ofNullable(cleared));
     self.send(node, append, context);
   }
 }

@@ -54,12 +54,19 @@ final class Peers {
     return log.members()
         .reachedByQuorum(
             node ->
-                isUnlisted(node) ? 0 : node == self.node() ? own : reached.applyAsLong(at(node)),
+                isExcluded(node) ? 0 : node == self.node() ? own : reached.applyAsLong(at(node)),
             node -> node == self.node() ? self.isTrusted() : at(node).isTrusted());
   }
 
-  private boolean isUnlisted(int node) {
-    return node == self.node() ? self.isUnlisted() : at(node).isUnlisted();
+  /** Whether no quorum may include a member, not even that of all the members. */
+  private boolean isExcluded(int node) {
+    return node == self.node()
+        ? self.isUnlisted() || self.isFenced()
+        : at(node).isUnlisted() || at(node).isFenced();
+  }
+
+  boolean hasReachableQuorumWithout(int spared) {
+    return reachedByQuorum(1, peer -> peer.node() != spared && peer.isReachable() ? 1 : 0) > 0;
   }
 
   boolean hasReachableQuorum() {

@@ -42,7 +42,7 @@ public final class Raft {
    *
    * @param forgettable no replica that the leader waits for needs the entries up to this index
    * @param round the latest request to confirm the reign, to be echoed
-   * @param cleared the incarnation of the receiver that is no longer a suspect
+   * @param cleared the registration of the receiver, once that has committed and until it knows
    */
   public record Append(
       long term,
@@ -52,7 +52,7 @@ public final class Raft {
       long commit,
       long forgettable,
       long round,
-      Optional<Long> cleared)
+      Optional<Registration> cleared)
       implements Message {}
 
   /** The leader's log starts after {@code base}, and the receiver seems to be behind that. */
@@ -63,10 +63,18 @@ public final class Raft {
     long term();
 
     Witness from();
+
+    /** An index that the leader's log had reached before this answer was sent. */
+    long index();
   }
 
   /** The follower durably holds the leader's log up to {@code matched}. */
-  public record Appended(long term, Witness from, long matched, long round) implements Reply {}
+  public record Appended(long term, Witness from, long matched, long round) implements Reply {
+    @Override
+    public long index() {
+      return matched;
+    }
+  }
 
   /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
   public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}

@@ -65,6 +65,7 @@ public final class Replica implements Machine<Object> {
         !client.isWhole(),
         restart != null,
         log.members(),
+        log.lastMark().registrations(),
         log.base().index(),
         log.commitIndex(),
         log.durableIndex(),
@@ -96,11 +97,11 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-    self = new Standing(context);
+    log = new StoredLog(context.disk());
+    self = new Standing(log, context);
     if (listedFromTheStart) {
       self.becomeListed();
     }
-    log = new StoredLog(context.disk());
     client = new Delivery(settings, log);
     election = new Election(settings.timing(), self, log);
     restart = ForcedRestart.resume(self, log, client, context.disk());

@@ -1,12 +1,15 @@
 package dev.piecewise.store.replication;
 
+import java.util.List;
+
 /**
  * A replica's own view of itself, for operators and for checks.
  *
  * @param elected whether it has won its term, and has not stepped down
  * @param leading whether its client has also been told so
  * @param leader the node that it takes for the leader, which may be its own, or {@code Log.NOBODY}
- * @param trusted false from each start until it has caught up and counts again
+ * @param trusted false from each start until it has caught up and counts again, and once it knows
+ *     that it is fenced
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
  * @param baseIndex the entries up to here are forgotten
@@ -24,6 +27,7 @@ public record ReplicaStatus(
     boolean fetching,
     boolean forcing,
     Membership members,
+    List<Registration> registrations,
     long baseIndex,
     long commitIndex,
     long durableIndex,

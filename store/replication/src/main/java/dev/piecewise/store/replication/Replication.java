@@ -31,7 +31,7 @@ public final class Replication {
    * would have if a first leader had committed one command, and all had saved and forgotten it.
    */
   public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
-    var base = new Entry.Mark(2, 1, 1, Membership.of(members));
+    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of());
     return Map.of(StoredLog.BASE, base, Standing.TERM, base.term());
   }
 

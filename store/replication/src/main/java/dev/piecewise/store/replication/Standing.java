@@ -9,9 +9,10 @@ import java.util.function.Function;
  * Who this replica is, its term, and whether its word counts.
  *
  * <p>An old disk passes every checksum, so every start is a <em>suspect</em>: it may have forgotten
- * votes and entries. It is cleared once it holds an entry that was written after it started and
- * committed without trusting it. That entry's log has all that it ever acknowledged and that
- * matters, and no election that it voted in before can still be won.
+ * votes and entries. It is cleared once it holds its {@link Registration}, an entry that was
+ * written after it started and committed without trusting it. That entry's log has all that it ever
+ * acknowledged and that matters, and no election that it voted in before can still be won. The same
+ * entry fences any earlier process with this node's id that is still running.
  *
  * <p>There is no record of a vote. A replica votes only in the act of entering a term, so it votes
  * at most once in each.
@@ -19,14 +20,16 @@ import java.util.function.Function;
 final class Standing {
   static final Bytes TERM = Bytes.of("term");
 
+  private final StoredLog log;
   private final int node;
   private final long incarnation;
   private long term;
-  private boolean trusted;
+  private long epoch = Registration.NO_EPOCH;
   private boolean listed;
   private boolean forced;
 
-  Standing(Context context) {
+  Standing(StoredLog log, Context context) {
+    this.log = log;
     node = context.self().node();
     incarnation = context.incarnation();
     term = termIn(context.disk()::get);
@@ -49,16 +52,20 @@ final class Standing {
   }
 
   boolean isTrusted() {
-    return trusted;
+    return log.lastMark().trusts(witness());
+  }
+
+  boolean isFenced() {
+    return log.lastMark().fences(witness());
   }
 
   Witness witness() {
-    return new Witness(node, incarnation, trusted, listed);
+    return new Witness(node, incarnation, epoch, listed);
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */
   boolean isUnlisted() {
-    return !trusted && !listed;
+    return !isTrusted() && !listed;
   }
 
   void becomeListed() {
@@ -72,9 +79,9 @@ final class Standing {
     context.disk().put(TERM, term);
   }
 
-  void becomeTrusted(Context context) {
-    if (!trusted) {
-      trusted = true;
+  void becomeTrusted(Registration committed, Context context) {
+    if (committed.epoch() > epoch) {
+      epoch = committed.epoch();
       context.mark("suspect cleared");
     }
   }

@@ -83,7 +83,7 @@ final class StoredLog {
   }
 
   private static Mark origin(Membership members) {
-    return new Mark(0, 0, 0, members);
+    return new Mark(0, 0, 0, members, List.of());
   }
 
   /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
@@ -238,7 +238,9 @@ final class StoredLog {
     long index = indexOf(position);
     Require.that(index <= commit, "only committed entries are forgotten");
     Mark before = markAt(index);
-    rebase(new Mark(index, before.term(), position, before.members()), new ArrayList<>(), disk);
+    var summary =
+        new Mark(index, before.term(), position, before.members(), before.registrations());
+    rebase(summary, new ArrayList<>(), disk);
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */

@@ -80,8 +80,6 @@ final class Understudy {
   }
 
   private boolean canSpare(int spared) {
-    return peers.at(spared) != null
-        && peers.reachedByQuorum(1, peer -> peer.node() != spared && peer.isReachable() ? 1 : 0)
-            > 0;
+    return peers.at(spared) != null && peers.hasReachableQuorumWithout(spared);
   }
 }

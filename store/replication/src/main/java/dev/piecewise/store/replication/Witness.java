@@ -3,12 +3,17 @@ package dev.piecewise.store.replication;
 /**
  * Who vouches for a vote or an acknowledgement: one start of one replica.
  *
- * @param trusted false while the replica is a suspect, whose disk may have lost what it promised
+ * @param epoch that of the {@link Registration} by which it was last cleared; none while it is a
+ *     suspect, whose disk may have lost what it promised
  * @param listed whether the topology is known to list it still: see {@code Log.Listed}
  */
-public record Witness(int node, long incarnation, boolean trusted, boolean listed) {
+public record Witness(int node, long incarnation, long epoch, boolean listed) {
+  boolean isSuspect() {
+    return epoch == Registration.NO_EPOCH;
+  }
+
   @Override
   public String toString() {
-    return node + "." + incarnation + (trusted ? "" : "?");
+    return node + "." + incarnation + (isSuspect() ? "?" : "");
   }
 }

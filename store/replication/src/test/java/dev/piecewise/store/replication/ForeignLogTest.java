@@ -39,14 +39,16 @@ class ForeignLogTest {
     var rows = new HashMap<>(Replication.foundingRows(MEMBERS));
     rows.put(Standing.TERM, 1L);
     rows.put(
-        Bytes.of("m").concat(Bytes.ofLong(1)), new Entry.Mark(1, 1, 0, Membership.of(MEMBERS)));
+        Bytes.of("m").concat(Bytes.ofLong(1)),
+        new Entry.Mark(1, 1, 0, Membership.of(MEMBERS), List.of()));
     rows.put(Bytes.of("c").concat(Bytes.ofLong(2)), new Entry.Command(command));
     return rows;
   }
 
   private Result searchWithFirstDisk(String command) {
     Piece replicas =
-        Piece.real("replication").bind(_ -> new Replica(Replicas.TINY), Log.REPLICA, Raft.PEER);
+        Piece.real("replication")
+            .bind(_ -> Replica.withoutOwner(Replicas.TINY), Log.REPLICA, Raft.PEER);
     for (int node : MEMBERS) {
       replicas = replicas.startOn(Log.REPLICA.at(node, ""), diskWith(node == 0 ? command : OURS));
     }

@@ -21,6 +21,14 @@ public final class Invariants {
 
   /** The same for several logs, each given as those of its replicas that have started. */
   public static Check addTo(Check check, Function<View, List<List<Replica>>> logs) {
+    return addAgreement(check, logs)
+        .invariant(
+            "no quorum would elect a log that lacks a commit",
+            view -> logs.apply(view).stream().allMatch(Invariants::commitsCannotBeLost));
+  }
+
+  /** Those that count no quorum, and so need not know which process stands for a node. */
+  static Check addAgreement(Check check, Function<View, List<List<Replica>>> logs) {
     Function<Predicate<List<Replica>>, Predicate<View>> ofEach =
         holds -> view -> logs.apply(view).stream().allMatch(holds);
     return check
@@ -29,10 +37,7 @@ public final class Invariants {
             "committed entries agree", ofEach.apply(forEachPair(Invariants::agreeOnCommitted)))
         .invariant(
             "a leader has what was committed before",
-            ofEach.apply(forEachPair(Invariants::inherits)))
-        .invariant(
-            "no quorum would elect a log that lacks a commit",
-            ofEach.apply(Invariants::commitsCannotBeLost));
+            ofEach.apply(forEachPair(Invariants::inherits)));
   }
 
   private static boolean leadersDifferInTerm(List<Replica> replicas) {

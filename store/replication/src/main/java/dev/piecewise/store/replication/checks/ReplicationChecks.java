@@ -18,6 +18,7 @@ public final class ReplicationChecks implements Suite {
             ExhaustiveChecks.all(),
             DamageChecks.all(),
             RetirementChecks.all(),
+            DuplicateIdChecks.all(),
             ForcedRestartChecks.all())
         .flatMap(List::stream)
         .toList();

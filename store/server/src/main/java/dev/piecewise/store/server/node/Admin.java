@@ -11,6 +11,7 @@ import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.placement.Directory;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.replication.Registration;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
@@ -28,6 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Answers {@code PIECEWISE CONFIG}, {@code NODE}, {@code CHART} and {@code CHANGE}, in JSON. The
@@ -166,7 +168,9 @@ final class Admin implements AutoCloseable {
                         table.join().applied(),
                         history.appliedEarlier(group),
                         duty.join().undecided(),
-                        duty.join().orphaned())))
+                        duty.join().orphaned(),
+                        log.join().registrations().stream()
+                            .collect(Collectors.toMap(Registration::node, Registration::epoch)))))
         .exceptionally(_ -> Optional.empty());
   }
 

@@ -48,6 +48,7 @@ public record NodeReport(
    * @param inDoubt the attempts that it has voted for, as the leader, and not seen decided
    * @param orphaned those of them that another shard has forgotten, so that only {@code recover}
    *     can decide them
+   * @param epochs by node, the epoch of the process that its log has registered
    */
   public record Replica(
       int shard,
@@ -58,7 +59,8 @@ public record NodeReport(
       long applied,
       long appliedEarlier,
       int inDoubt,
-      int orphaned) {
+      int orphaned,
+      Map<Integer, Long> epochs) {
     public enum State {
       /** It has no log: its disk was lost or damaged, or the replica is new. */
       NO_LOG,
@@ -71,6 +73,11 @@ public record NodeReport(
 
     public boolean caughtUp() {
       return state == State.CAUGHT_UP;
+    }
+
+    /** Whether its leader has registered another process for its node, and it has yet to hear. */
+    public boolean isFencedBy(Replica leader, int node) {
+      return epochs.getOrDefault(node, 0L) < leader.epochs.getOrDefault(node, 0L);
     }
   }
 }
