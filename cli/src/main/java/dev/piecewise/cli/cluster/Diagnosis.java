@@ -65,6 +65,19 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return new Diagnosis(causes, String.join(" ", reasons), String.join(" ", cures));
   }
 
+  /** With the silent nodes that keep its restarted members from confirming their topology. */
+  Diagnosis awaiting(List<Integer> silent) {
+    if (silent.size() < 2) {
+      return this;
+    }
+    return new Diagnosis(
+        causes,
+        "%s After a restart, its nodes cannot rule out that it has moved to %s, which are down."
+            .formatted(reason, name(silent)),
+        "Start %s, or if they are lost for good, run `recover --lost %s --accept-data-loss`."
+            .formatted(name(silent), joined(silent, ",")));
+  }
+
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
   private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
     if (voters == 0) {

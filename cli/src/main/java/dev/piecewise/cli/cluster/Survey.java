@@ -205,7 +205,11 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
 
   private Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
     Verdict verdict = judge(shard.replicas(), shard.moving(), byNode);
-    boolean moving = shard.moving() && verdict.health() != Health.UNAVAILABLE;
+    // Its former nodes may go back to old disks only once the new ones know that the move is over.
+    boolean ending =
+        verdict.health() == Health.HEALTHY
+            && shard.replicas().stream().anyMatch(id -> reports.get(id).epoch() < shard.epoch());
+    boolean moving = ending || (shard.moving() && verdict.health() != Health.UNAVAILABLE);
     return new Status.Shard(
         shard.id(),
         List.of(List.of(shard.first(), shard.last())),
@@ -232,7 +236,8 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     // A member that was declared lost no longer counts towards a majority, but is still missed.
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
-      return new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions));
+      return new Verdict(
+          Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).awaiting(awaitedBy(members)));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -240,6 +245,17 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     return whole
         ? new Verdict(Health.HEALTHY, null)
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
+  }
+
+  /** The silent nodes whose topology any of these has yet to hear. */
+  private List<Integer> awaitedBy(List<Integer> nodes) {
+    return nodes.stream()
+        .filter(reports::containsKey)
+        .flatMap(node -> reports.get(node).awaited().stream())
+        .filter(node -> !reports.containsKey(node))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private ReplicaCondition conditionOn(

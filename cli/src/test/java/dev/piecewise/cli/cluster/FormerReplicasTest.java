@@ -48,6 +48,8 @@ class FormerReplicasTest {
       }
       assertThat(cluster.status().nodes().subList(0, 3))
           .allMatch(node -> node.state() == Life.RECOVERING);
+      assertThat(cluster.status().shards().getFirst().diagnosis().cure())
+          .startsWith("Start nodes 3, 4 and 5");
       assertThat(cluster.marks("elected", 0, 1, 2)).isZero();
 
       List.of(3, 4, 5).forEach(cluster::start);

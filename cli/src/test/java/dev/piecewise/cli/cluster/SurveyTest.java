@@ -43,6 +43,7 @@ class SurveyTest {
               true,
               false,
               7,
+              List.of(),
               null,
               leading,
               null,

@@ -138,6 +138,7 @@ final class Admin implements AutoCloseable {
         complete,
         node.isDiskHung(),
         host.chart().epoch(),
+        host.awaited(),
         Usage.now(),
         List.copyOf(replicas.values()),
         directory,

@@ -25,9 +25,16 @@ public record Atlas(
    *
    * @param replicas the preferred leader first; during a move, as they were before it
    * @param moving whether it is being moved or split
+   * @param epoch that of the chart in which it last changed
    */
   public record Shard(
-      int id, int first, int last, List<Integer> replicas, boolean moving, boolean pinned) {}
+      int id,
+      int first,
+      int last,
+      List<Integer> replicas,
+      boolean moving,
+      boolean pinned,
+      long epoch) {}
 
   /** The cluster as it was founded, for want of a node to ask. */
   public static Atlas founding(ClusterConfig config) {
@@ -42,7 +49,13 @@ public record Atlas(
       boolean moving = changing.contains(group.id());
       shards.add(
           new Shard(
-              group.id(), slots.first(), slots.last(), group.members(), moving, group.pinned()));
+              group.id(),
+              slots.first(),
+              slots.last(),
+              group.members(),
+              moving,
+              group.pinned(),
+              group.epoch()));
     }
     return new Atlas(
         chart.epoch(),

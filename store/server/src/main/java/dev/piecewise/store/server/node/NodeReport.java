@@ -14,6 +14,7 @@ import java.util.Map;
  * @param complete whether it knows which groups it is a member of, and counts in all of them
  * @param diskHung whether a write to its folder has been waiting for seconds
  * @param epoch that of its chart, or -1 if it has none
+ * @param awaited the nodes whose topology it must still hear, all but one, to confirm its own
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
  */
@@ -28,6 +29,7 @@ public record NodeReport(
     boolean complete,
     boolean diskHung,
     long epoch,
+    List<Integer> awaited,
     Usage usage,
     List<Replica> replicas,
     Replica directory,
