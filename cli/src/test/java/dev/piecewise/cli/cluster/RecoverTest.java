@@ -12,6 +12,7 @@ import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -144,8 +145,11 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,2,1").succeeds();
+      // Only a leader is sure to have a write, and only if it needs no vote from the lost shard.
+      cluster.await("node 3 leads", it -> Objects.equals(it.shards().getLast().leader(), 3));
       try (var client = cluster.connect(3)) {
-        insist(client, "MSET", "b", "on shard 0", "a", "on shard 1");
+        insist(client, "SET", "b", "on shard 0");
+        insist(client, "SET", "a", "on shard 1");
       }
       cluster.awaitHealthy();
       List.of(0, 1, 2).forEach(cluster::kill);
