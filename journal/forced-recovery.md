@@ -37,6 +37,10 @@ and a forced one may know of changes that no host has heard of. So a host change
 
 A group is forced only if it has had no leader for 5 s and has no trusted majority. Otherwise it might commit between the command's look and its order.
 
+**A guess that we had overlooked.** A test that wrote to two shards and then destroyed one of them failed once: the surviving shard's half was gone too. The likely cause is that it had not yet logged the decision,
+and the empty shard, asked for its vote, logged a no. That is the ordinary protocol, but after a loss it is a guess. So the shards that lose nothing are now forced first, and
+the command lists what they are waiting for before it forces the others. What two shards that both lose writes awaited from each other is not listed.
+
 ## Why we had missed it
 
 - **The checker** had a check of `--accept-risk`, but it asked only for progress, on intact disks. Its clients held a position and no state, so a table with the wrong contents could not be expressed.

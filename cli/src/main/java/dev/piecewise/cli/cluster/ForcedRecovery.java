@@ -8,7 +8,7 @@ import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
-import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -45,10 +44,18 @@ final class ForcedRecovery {
   /** A group whose log was restarted from the replica on node {@code from}. */
   record Forced(int group, int from, List<Integer> members, Loss loss) {}
 
+  /** Is told of each step before it is taken, since the command may not live to report later. */
+  interface Listener {
+    void forcing(Forced group);
+
+    /** It will be aborted if the forced shard has lost its vote, though it may have committed. */
+    void atRisk(WaitingTransaction transaction);
+  }
+
   private final Survey cluster;
   private final List<Integer> lost;
   private final Instant deadline;
-  private final Consumer<Forced> onForced;
+  private final Listener listener;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
@@ -56,11 +63,11 @@ final class ForcedRecovery {
   private long epochSeen = Long.MAX_VALUE;
 
   /** The survivors are the nodes that answered the survey. */
-  ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Consumer<Forced> onForced) {
+  ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
     this.cluster = cluster;
     this.lost = lost;
     this.deadline = deadline;
-    this.onForced = onForced;
+    this.listener = listener;
   }
 
   void run() throws InterruptedException {
@@ -98,7 +105,7 @@ final class ForcedRecovery {
       Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
       return Optional.of("the lost nodes to be removed");
     }
-    leaderless.forEach(this::forceIfDue);
+    recoverShards(leaderless);
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
@@ -127,7 +134,9 @@ final class ForcedRecovery {
   /** The directory gives a shard with no survivor new nodes, but cannot do that for itself. */
   private void recoverDirectory(SurvivingReplicas directory, RecoveryState newest) {
     if (!lost.containsAll(directory.group().hosts())) {
-      forceIfDue(directory);
+      if (isDue(directory)) {
+        force(directory);
+      }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =
           newest.holders().stream().filter(states::containsKey).limit(Layout.REPLICAS).toList();
@@ -138,22 +147,41 @@ final class ForcedRecovery {
     }
   }
 
-  private void forceIfDue(SurvivingReplicas survivors) {
-    int group = survivors.group().group();
-    Instant since = leaderlessSince.get(group);
+  /** Shards that lose nothing go first, so that they can say what they await from the others. */
+  private void recoverShards(List<SurvivingReplicas> leaderless) {
+    List<SurvivingReplicas> intact =
+        leaderless.stream().filter(shard -> shard.loss() == Loss.NONE_EXPECTED).toList();
+    if (!intact.isEmpty()) {
+      intact.stream().filter(this::isDue).forEach(this::force);
+    } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
+      List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
+      List<Integer> shards = due.stream().map(it -> it.group().group()).toList();
+      if (!due.isEmpty()) {
+        for (int node : states.keySet()) {
+          ask(node, List.of("WAITING"), shards).waiting().forEach(listener::atRisk);
+        }
+      }
+      due.forEach(this::force);
+    }
+  }
+
+  private boolean isDue(SurvivingReplicas survivors) {
+    Instant since = leaderlessSince.get(survivors.group().group());
     boolean allSeen =
         survivors.group().hosts().stream()
             .allMatch(node -> !states.containsKey(node) || survivors.nodes().contains(node));
-    if (since == null || Instant.now().isBefore(since.plus(FAIR_TRY)) || !allSeen) {
-      return;
-    }
-    Optional<ReplicaLog> best = survivors.best();
-    if (best.isPresent()) {
-      int from = best.get().node();
-      onForced.accept(new Forced(group, from, survivors.nodes(), survivors.loss()));
-      ask(from, List.of("FORCE", group, survivors.highestNumber()), survivors.nodes());
-      leaderlessSince.remove(group);
-    }
+    return since != null
+        && Instant.now().isAfter(since.plus(FAIR_TRY))
+        && allSeen
+        && survivors.best().isPresent();
+  }
+
+  private void force(SurvivingReplicas survivors) {
+    int group = survivors.group().group();
+    int from = survivors.best().orElseThrow().node();
+    listener.forcing(new Forced(group, from, survivors.nodes(), survivors.loss()));
+    ask(from, List.of("FORCE", group, survivors.highestNumber()), survivors.nodes());
+    leaderlessSince.remove(group);
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {

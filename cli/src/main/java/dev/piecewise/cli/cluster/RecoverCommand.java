@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private record Report(
       List<Integer> removed,
       List<ForcedRecovery.Forced> forced,
+      List<WaitingTransaction> atRisk,
       ShardReconciliation.Report reconciliation) {}
 
   @Override
@@ -70,16 +72,23 @@ public final class RecoverCommand implements Callable<Integer> {
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
     var forced = new ArrayList<ForcedRecovery.Forced>();
     Instant deadline = Instant.now().plus(timeout);
-    new ForcedRecovery(
-            cluster,
-            lost,
-            deadline,
-            group -> {
-              forced.add(group);
-              progress.println(describe(group));
-              progress.flush();
-            })
-        .run();
+    var atRisk = new ArrayList<WaitingTransaction>();
+    var listener =
+        new ForcedRecovery.Listener() {
+          @Override
+          public void forcing(ForcedRecovery.Forced group) {
+            forced.add(group);
+            progress.println(describe(group));
+            progress.flush();
+          }
+
+          @Override
+          public void atRisk(WaitingTransaction transaction) {
+            atRisk.add(transaction);
+            progress.println(describe(transaction));
+          }
+        };
+    new ForcedRecovery(cluster, lost, deadline, listener).run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
       if (local.isPresent()) {
@@ -91,7 +100,7 @@ public final class RecoverCommand implements Callable<Integer> {
     progress.flush();
     ShardReconciliation.Report reconciliation = ShardReconciliation.run(cluster, deadline);
     if (json) {
-      out.println(Json.write(new Report(lost, forced, reconciliation)));
+      out.println(Json.write(new Report(lost, forced, atRisk, reconciliation)));
     } else {
       reconciliation.sentences().forEach(out::println);
     }
@@ -125,6 +134,14 @@ public final class RecoverCommand implements Callable<Integer> {
       throw new Exit(
           Exit.BAD_INPUT, "nodes " + away + " do not answer: start them, or name them in --lost.");
     }
+  }
+
+  private static String describe(WaitingTransaction transaction) {
+    return "UNCERTAIN: aborted if a restarted shard has lost its vote: %s, keys %s on shard %d."
+        .formatted(
+            transaction.id() == null ? "no known id" : "id " + transaction.id(),
+            transaction.keys(),
+            transaction.shard());
   }
 
   private static String describe(ForcedRecovery.Forced forced) {

@@ -166,6 +166,28 @@ class RecoverTest {
     }
   }
 
+  @Test
+  void aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      cluster.awaitHealthy();
+      try (var client = cluster.connect(3)) {
+        // The coordinator then knows both leaders, and sends the next transaction to both at once.
+        insist(client, "MSET", "a", "0", "b", "0");
+        List.of(1, 2).forEach(cluster::pause);
+        assertThat(client.call("TXN", "{a}t", "ADD", "a", "1", "ADD", "b", "1"))
+            .matches(Reply::asksAgain);
+        List.of(0, 1, 2).forEach(cluster::kill);
+
+        assertThat(recover(cluster, "--lost", "0,1,2").out())
+            .containsPattern("UNCERTAIN.* id \\{a}t, keys \\[a] on shard 1");
+        assertThat(insist(client, "TXN.STATUS", "{a}t")).isEqualTo(new Reply.Status("UNKNOWN"));
+        assertThat(insist(client, "SET", "a", "2")).isEqualTo(new Reply.Status("OK"));
+      }
+    }
+  }
+
   private static void awaitLeader(TestCluster cluster, Integer node) {
     cluster.await(
         "node " + node + " leads",

@@ -108,6 +108,10 @@ final class Decisions {
         .toList();
   }
 
+  List<Reconciliation.Orphan> describeAll() {
+    return holders.values().stream().map(this::describe).toList();
+  }
+
   long oldestStamp() {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }

@@ -1,17 +1,23 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * RecoveryState}, and the machines ignore one that does not fit their state.
  *
  * <pre>
- * PIECEWISE RECOVER STATE
+ * PIECEWISE RECOVER WAITING shard…
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER DIRECTORY epoch node…
  * PIECEWISE RECOVER FORCE group highest node…
@@ -39,18 +45,20 @@ record RecoveryAdmin(Node node) {
    */
   RecoveryState answer(List<String> words) {
     String step = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
-    if (step.equals("LOST")) {
-      node.send(Post.HOST.at(node.id()), new Post.NodesLost(nodesFrom(1, words)));
+    if (step.equals("WAITING")) {
+      return state(idsFrom(1, words));
+    } else if (step.equals("LOST")) {
+      node.send(Post.HOST.at(node.id()), new Post.NodesLost(idsFrom(1, words)));
     } else if (step.equals("DIRECTORY") && words.size() > 2) {
-      var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), nodesFrom(2, words));
+      var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
       node.send(Post.HOST.at(node.id()), order);
     } else if (step.equals("FORCE") && words.size() > 3) {
-      force(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), nodesFrom(3, words));
+      force(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), idsFrom(3, words));
     } else {
-      ClusterConfig.require(step.equals("STATE"), "RECOVER takes STATE, LOST, DIRECTORY or FORCE");
+      throw new IllegalArgumentException("RECOVER takes WAITING, LOST, DIRECTORY or FORCE");
     }
-    return state();
+    return state(List.of());
   }
 
   private void force(int group, long highest, List<Integer> members) {
@@ -61,13 +69,13 @@ record RecoveryAdmin(Node node) {
     node.send(Log.REPLICA.at(node.id(), name), new Log.ForceRestart(members, highest));
   }
 
-  private static List<Integer> nodesFrom(int first, List<String> words) {
-    List<Integer> nodes = words.stream().skip(first).map(Integer::valueOf).distinct().toList();
-    ClusterConfig.require(nodes.stream().allMatch(id -> id >= 0), "a node's id is not negative");
-    return nodes;
+  private static List<Integer> idsFrom(int first, List<String> words) {
+    List<Integer> ids = words.stream().skip(first).map(Integer::valueOf).distinct().toList();
+    ClusterConfig.require(ids.stream().allMatch(id -> id >= 0), "an id is not negative");
+    return ids;
   }
 
-  private RecoveryState state() {
+  private RecoveryState state(List<Integer> awaitedShards) {
     Host.Status host = node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
     Chart chart = host.chart();
     return new RecoveryState(
@@ -79,7 +87,28 @@ record RecoveryAdmin(Node node) {
             .filter(RecoveryAdmin::needsLeader)
             .map(group -> new RecoveryState.GroupHosts(group.id(), group.members(), group.hosts()))
             .toList(),
-        host.groups().stream().flatMap(group -> logOf(group).stream()).toList());
+        host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
+        host.groups().stream()
+            .filter(group -> group != Group.DIRECTORY && !awaitedShards.isEmpty())
+            .flatMap(shard -> waitingOn(shard, awaitedShards, chart.map()))
+            .toList());
+  }
+
+  private Stream<WaitingTransaction> waitingOn(int shard, List<Integer> awaited, ShardMap map) {
+    return node
+        .inspect(Shard.at(node.id(), shard), Participant.class, Participant::undecidedAttempts)
+        .exceptionally(_ -> List.of())
+        .join()
+        .stream()
+        .filter(attempt -> !attempt.declined())
+        .filter(it -> it.slots().stream().anyMatch(at -> awaited.contains(map.ownerOf(at).shard())))
+        .map(
+            attempt ->
+                new WaitingTransaction(
+                    attempt.attempt().toString(),
+                    attempt.id().map(Bytes::utf8).orElse(null),
+                    shard,
+                    attempt.keys().stream().map(Bytes::utf8).toList()));
   }
 
   /** The directory drops a child that is still being founded if one of its nodes is lost. */

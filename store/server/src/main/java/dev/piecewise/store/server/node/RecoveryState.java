@@ -10,6 +10,7 @@ import java.util.List;
  * @param removed the nodes that have left the cluster
  * @param holders the nodes that may be given replicas
  * @param groups those that must have a leader, the directory among them
+ * @param waiting empty, except in reply to the step {@code WAITING}
  */
 public record RecoveryState(
     long epoch,
@@ -17,7 +18,16 @@ public record RecoveryState(
     List<Integer> removed,
     List<Integer> holders,
     List<GroupHosts> groups,
-    List<ReplicaLog> replicas) {
+    List<ReplicaLog> replicas,
+    List<WaitingTransaction> waiting) {
+
+  /**
+   * An undecided transaction that needs the vote of a shard which is about to be forced.
+   *
+   * @param id the client's, or null if it has none or it is on another shard
+   * @param keys those on this shard
+   */
+  public record WaitingTransaction(String attempt, String id, int shard, List<String> keys) {}
 
   /**
    * Where the topology puts one group.
