@@ -105,11 +105,7 @@ public final class RecoverCommand implements Callable<Integer> {
       reconciliation.sentences().forEach(out::println);
     }
     if (!reconciliation.done()) {
-      throw new Exit(
-          Exit.INCONCLUSIVE,
-          "the time ran out while reconciling shards "
-              + reconciliation.waitingFor()
-              + ". Run recover again.");
+      throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");
     }
     return Exit.HELD;
   }

@@ -34,13 +34,15 @@ final class ShardReconciliation {
   /** A repeated split needs the polls to go on, so its outcome is awaited only briefly. */
   private static final Duration SPLIT_WAIT = Duration.ofMillis(500);
 
+  /** A node's stale topology also leads to a refused split, but only for a moment. */
+  private static final Duration REFUSALS_BORNE = Duration.ofSeconds(30);
+
   /**
    * What was done. It is worth printing even if the time ran out.
    *
-   * @param waitingFor if it is not done, the shards that had yet to be reconciled
+   * @param obstacle null if it is done, and otherwise why it stopped
    */
-  record Report(
-      boolean done, List<Integer> waitingFor, List<Slots> slots, List<Transaction> transactions) {
+  record Report(boolean done, String obstacle, List<Slots> slots, List<Transaction> transactions) {
     List<String> sentences() {
       var lines = new ArrayList<String>();
       slots.forEach(repair -> lines.add(describe(repair)));
@@ -59,6 +61,8 @@ final class ShardReconciliation {
   private final Set<Slots> slots = new LinkedHashSet<>();
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
   private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
+
+  private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
   private ShardReconciliation(Survey cluster) {
     this.cluster = cluster;
@@ -85,24 +89,41 @@ final class ShardReconciliation {
         answer.get().transactions().forEach(it -> transactions.put(it.attempt(), it));
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
-          return report(true, waitingFor);
+          return report(null);
         }
-        orderSplits(answer.get().unrecordedSplits());
+        for (UnrecordedSplit split : answer.get().unrecordedSplits()) {
+          Optional<String> refusal = order(split);
+          if (refusal.isPresent()) {
+            return report(refusal.get());
+          }
+        }
       }
       Thread.sleep(PAUSE);
     }
-    return report(false, waitingFor);
+    return report("the time ran out while reconciling shards " + waitingFor);
   }
 
-  /** If only this node's topology was behind, the directory has the split and changes nothing. */
-  private void orderSplits(List<UnrecordedSplit> unrecorded) throws InterruptedException {
-    for (UnrecordedSplit split : unrecorded) {
-      Petition petition =
-          splits.computeIfAbsent(split, it -> new Petition(List.of("SPLIT", it.shard(), it.at())));
-      if (petition.put(cluster, SPLIT_WAIT).result() != Ruling.State.PENDING) {
-        splits.remove(split);
-      }
+  /**
+   * Returns why the split cannot be made, if that has lasted. If only the polled node's topology
+   * was behind, the directory has the split already and changes nothing.
+   */
+  private Optional<String> order(UnrecordedSplit split) throws InterruptedException {
+    Ruling ruling =
+        splits
+            .computeIfAbsent(split, it -> new Petition(List.of("SPLIT", it.shard(), it.at())))
+            .put(cluster, SPLIT_WAIT);
+    if (ruling.result() != Ruling.State.PENDING) {
+      splits.remove(split);
     }
+    if (ruling.reason() == null) {
+      return Optional.empty();
+    }
+    Instant since = firstRefusals.computeIfAbsent(split, _ -> Instant.now());
+    return Instant.now().isBefore(since.plus(REFUSALS_BORNE))
+        ? Optional.empty()
+        : Optional.of(
+            "shard %d has to be split at slot %d again, but %s"
+                .formatted(split.shard(), split.at(), ruling.reason()));
   }
 
   private Optional<ReconciliationReport> poll(int node) {
@@ -115,8 +136,9 @@ final class ShardReconciliation {
     }
   }
 
-  private Report report(boolean done, List<Integer> waitingFor) {
-    return new Report(done, waitingFor, List.copyOf(slots), List.copyOf(transactions.values()));
+  private Report report(String obstacle) {
+    return new Report(
+        obstacle == null, obstacle, List.copyOf(slots), List.copyOf(transactions.values()));
   }
 
   private static String describe(Slots repair) {

@@ -67,14 +67,14 @@ final class RecoveryChecks {
   private static Check duringASplit() {
     return recovering("during-a-split", Loss.DURING_A_SPLIT, 2, Workloads.SPLIT_IDS, Workloads.CUT)
         .reachesMark("restarted a copy", "finished a split")
-        .search(Search.deep(BOUNDS, 500, 500));
+        .search(Search.deep(BOUNDS, 2_000, 500));
   }
 
   private static Check lostTopology() {
     return recovering(
             "lost-topology", Loss.WITH_THE_TOPOLOGY, 2, Workloads.SPLIT_IDS, Workloads.CUT)
         .reachesMark("repeated a split that the topology lost")
-        .search(Search.deep(BOUNDS, 600, 600));
+        .search(Search.deep(BOUNDS, 1_500, 600));
   }
 
   /** No table goes back, leaders are deposed, and the operator runs the command at any time. */

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * All that surrounds the participants in a forced recovery: their tables, each of which may go back
  * once to any earlier state or to empty; a directory that orders splits; the hosts, which give a
  * participant the topology before its table can lead again; and an operator with a real {@link
- * Reconciler}. They are one model because the loss strikes them all in one step.
+ * Reconciler}. They are one model because the loss strikes them all at once.
  */
 final class RecoveryEnvironment implements SharedModel<Object> {
   static final int OPERATORS_NODE = 98;
@@ -60,6 +60,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   /** The children that were lost with the topology, until a split founds them again. */
   private final SortedSet<Integer> erased = new TreeSet<>();
+
+  /** What is left of each table that has lost writes, until it is restarted from that. */
+  private final SortedMap<Integer, Contents> surviving = new TreeMap<>();
 
   private ShardMap topology;
   private long epoch;
@@ -167,7 +170,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
           if (uninformed.contains(shard)) {
             actions.will("send shard " + shard + " the topology", step -> inform(shard, step));
           }
-          if (!restarted.contains(shard) && !erased.contains(shard)) {
+          if (surviving.containsKey(shard)) {
+            actions.will("force shard " + shard, step -> force(shard, step));
+          } else if (!restarted.contains(shard) && !erased.contains(shard)) {
             table.offer(actions);
           }
         });
@@ -179,6 +184,12 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     if (!lost && mayLoseData()) {
       actions.may("lose data", this::loseData);
     }
+    if (surviving.isEmpty()) {
+      offerOperator(actions);
+    }
+  }
+
+  private void offerOperator(Actions actions) {
     if (reconciling) {
       actions.will("poll the reconciler", this::poll);
     } else if (loss == Loss.NEVER) {
@@ -222,11 +233,15 @@ final class RecoveryEnvironment implements SharedModel<Object> {
           }
           if (gone || step.chooseBoolean()) {
             List<Contents> history = histories.get(shard);
-            table.rollBack(history.get(gone ? 0 : step.choose(history.size())), step);
+            surviving.put(shard, history.get(gone ? 0 : step.choose(history.size())));
           }
-          inform(shard, step);
         });
     histories.clear();
+  }
+
+  private void force(int shard, ModelContext step) {
+    tables.get(shard).rollBack(surviving.remove(shard), step);
+    inform(shard, step);
   }
 
   private void inform(int shard, ModelContext step) {
