@@ -15,7 +15,7 @@ import java.util.List;
 /** Adds, drains and removes the nodes of a local cluster. */
 final class Membership {
   /** Enough for two sets of replicas that share no node. More are removed before another joins. */
-  static final int MOST_HOLDERS = 2 * Change.REPLICAS;
+  private static final int MOST_HOLDERS = 2 * Change.REPLICAS;
 
   /** The ledger knows only the nodes that were there at first, so this many of those must stay. */
   private static final int KEPT_FOR_THE_LEDGER = 3;

@@ -11,7 +11,8 @@ import java.util.Optional;
 
 /**
  * Brings back all three former replicas of some shards, on folders from before the shards left
- * them. The three nodes are drained by then, so no current replica of anything loses its disk.
+ * them. All three nodes are drained by then, or all but one, so no shard has more than one current
+ * replica on an old disk.
  */
 record StaleReplicas(Operator operator, Harm harm, Membership membership, int hottestSlot) {
   /**
@@ -24,13 +25,15 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
 
   /** Returns what it did. */
   String inflict(Fault fault, Dice dice) throws IOException, InterruptedException {
-    membership.growTo(Membership.MOST_HOLDERS, dice);
     Status status = operator.awaitWhole();
     List<Integer> former = dice.shuffled(status.ownerOf(hottestSlot).replicas());
     boolean withDirectory = !dice.oneIn(4);
     gatherOn(former, status, withDirectory, dice);
     harm.damage().backUpRunning(former);
-    carryOut(former.stream().map(node -> Change.drain(operator, node)).toList());
+    List<Integer> drained = former.subList(dice.oneIn(4) ? 1 : 0, former.size());
+    // Only now, so that the old folders know nothing of the nodes that join.
+    membership.growTo(Change.REPLICAS + drained.size(), dice);
+    carryOut(drained.stream().map(node -> Change.drain(operator, node)).toList());
     operator.awaitWhole();
 
     boolean cutOff = fault == Fault.STALE_TOGETHER_CUT_OFF || fault == Fault.STALE_IN_TURN_CUT_OFF;
@@ -39,10 +42,11 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
             ? restoreTogether(former, cutOff, dice)
             : restoreInTurn(former, cutOff, dice);
     operator.awaitWhole();
-    carryOut(former.stream().map(node -> Change.undrain(operator, node)).toList());
-    return "nodes %s, %s the directory%s"
+    carryOut(drained.stream().map(node -> Change.undrain(operator, node)).toList());
+    return "nodes %s, %d of them drained, %s the directory%s"
         .formatted(
             former,
+            drained.size(),
             withDirectory ? "with" : "not given",
             cutOff ? ": %,d packets dropped".formatted(Miss.unlessAny(dropped, "packets")) : "");
   }
