@@ -22,7 +22,9 @@ picture that no fencing was needed, since "what the dead one said was true when 
 folder, and the locks on a folder and a port kept it from doing otherwise by accident. No document named the assumption.
 
 `ReplicaProcess` now gives the checker a second process. It runs a real `Replica` on a fourth node, with its own disk and client, and
-tells it that it is node 0. Messages for node 0 go to both, and the lossy network decides which gets them.
+tells it that it is node 0. Messages for node 0 go to both, and the lossy network decides which gets them. At first a table
+could be copied only from the first process, and a search of 68,000 runs found a follower that waited for ever to copy from a dead one. That
+was a fault of the check, and a copy now comes from either.
 
 ## The options
 
@@ -81,6 +83,9 @@ incarnation. The schedule now uses five members and no restart.
 
 In our first version the leader kept a clearance after it had been delivered, and `replication.safety.leader-dies`
 grew from 1.2 to 9.6 million states. It is back at 1.2 million.
+
+A restarted follower of 16 idle shards counted again 2.67 s after `start` before the change, and 2.75 s after it (medians of seven on a busy
+machine, with ranges of 2.26-2.97 and 2.35-3.25 s). The two builds also differ in other ways. We did not time failovers.
 
 ## The node's other machines
 

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import java.time.Duration;
  * A real replica in a group in which two processes have one node id. The checker runs one machine
  * at an address, so the second process is on a node of its own, with its own disk and client, and
  * is told that it is on the first one's. What peers send to that id goes to both, and the lossy
- * network decides which of them gets it.
+ * network decides which of them gets it. A copy from that id comes from either.
  */
 final class ReplicaProcess implements Machine<Object> {
   /** The id that two processes have, and the node of the first. */
@@ -80,13 +81,16 @@ final class ReplicaProcess implements Machine<Object> {
 
     @Override
     public <M> void send(Ref<M> to, M message) {
-      if (!(message instanceof Raft.Message)) {
+      if (message instanceof Raft.Message) {
+        actual.send(to, message);
+        if (to.node() == ORIGINAL) {
+          actual.send(to.on(DUPLICATE), message);
+        }
+      } else if (message instanceof Log.Fetch(int from, long atLeast) && from == ORIGINAL) {
+        int source = actual.chooseBoolean() ? DUPLICATE : ORIGINAL;
+        actual.send(actual.self(Log.CLIENT), new Log.Fetch(source, atLeast));
+      } else {
         actual.send(to.on(actual.self().node()), message);
-        return;
-      }
-      actual.send(to, message);
-      if (to.node() == ORIGINAL) {
-        actual.send(to.on(DUPLICATE), message);
       }
     }
 
