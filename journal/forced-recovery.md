@@ -23,6 +23,9 @@ The forced replica applies its whole log, has its table save the same rows under
 is restored a year later, is then simply behind the base, and ordinary snapshot transfer replaces it. The steady state has no new code. The intention is logged first, so that a crash between the table's step
 and the log's resumes it.
 
+We first took "the old log" to be what the survivors report. A review then ran two recoveries, the second from a folder that had not seen the first. Both began at the same base, and a folder from between them was taken for current. The base
+now also lies above the operator's clock, counted in millionths of a millisecond, so recoveries are ordered unless that clock goes back.
+
 **The price** is a full copy of each forced shard to each other survivor, during which the shard does not serve, even when nothing was lost. We could have served at once from the one replica, but
 then new writes would have had a single copy although a second node was at hand.
 
@@ -35,7 +38,8 @@ The steps are driven from the operator's command, and each is a message to a che
 Lost nodes are removed from the topology by the directory, as an ordinary change. We first planned to write that topology on the hosts directly. But a directory that is alive may be moving a shard at the same moment,
 and a forced one may know of changes that no host has heard of. So a host changes the topology itself in just one case, when the directory has no survivor at all.
 
-A group is forced only if it has had no leader for 5 s and has no trusted majority. Otherwise it might commit between the command's look and its order.
+A group is forced only if it has had no leader for 5 s and has no trusted majority. Otherwise it might commit between the command's look and its order. We first counted that majority among the topology's members.
+The same review lost two nodes during a move, when the log was in a joint configuration, and the command waited for ever. It now counts among the members that the latest log names.
 
 **A guess that we had overlooked.** A test that wrote to two shards and then destroyed one of them failed once: the surviving shard's half was gone too. The likely cause is that it had not yet logged the decision,
 and the empty shard, asked for its vote, logged a no. That is the ordinary protocol, but after a loss it is a guess. So the shards that lose nothing are now forced first, and

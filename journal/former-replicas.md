@@ -31,6 +31,18 @@ group has three new nodes, of which two remember, or it kept the damaged one and
 those shards in any case, and `recover` ends both waits. In a cluster of hundreds of nodes this will be the usual outcome of a full power cut. A tolerance that grows with the
 cluster would cure that, but we could not prove one safe, and chose the rule that we could.
 
+## Two holes in the first version
+
+**A group that once had one member.** An independent review restored one folder of a cluster that had grown from one node to three, and read a stale value. The topology did list the replica, but its log named only itself,
+and one node is all the members. The same happened after a recovery that left one survivor. The flag now also says whether the topology has other members, and if so a replica whose log names only itself does not stand.
+The review proposed to compare the two lists in general. That would stop a group after a power cut late in a move, when the log is rightly ahead of the topology. `store.former-sole-member` finds the hole in 6 runs.
+
+**Nodes that an old disk has never heard of.** Three former nodes that know only each other completed their exchange in milliseconds, though the real directory was within reach and would have contacted them a few seconds later.
+A restarted node now waits three seconds before it relies on that exchange, and the directory contacts a node after two silent seconds, where it waited for six. This only narrows the case below, and no promise rests on it. It delays a restart of the whole
+cluster by up to three seconds. A founder's first start does not wait.
+
+The same review planted two bugs in the exchange that no check found, because we had deleted the check of the older roll call along with that mechanism. `placement.topology-sync` now finds them, in 28 and 492 runs.
+
 ## What cannot be cured
 
 Let a cluster of three nodes be copied, then grow by three, and move everything to the new nodes. Restore the old three, with a configuration that lists only themselves, and

@@ -33,6 +33,9 @@ final class ForcedRecovery {
   /** A group is forced only once it has had this long to elect a leader by itself. */
   private static final Duration FAIR_TRY = Duration.ofSeconds(5);
 
+  /** No log grows by a million entries in a millisecond. */
+  private static final int CLOCK_SHIFT = 20;
+
   /** What a forced group has given up. */
   enum Loss {
     /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
@@ -180,7 +183,9 @@ final class ForcedRecovery {
     int group = survivors.group().group();
     int from = survivors.best().orElseThrow().node();
     listener.forcing(new Forced(group, from, survivors.nodes(), survivors.loss()));
-    ask(from, List.of("FORCE", group, survivors.highestNumber()), survivors.nodes());
+    // An earlier recovery may be known only to folders that are not here. The clock orders the two.
+    long highest = Math.max(survivors.highestNumber(), System.currentTimeMillis() << CLOCK_SHIFT);
+    ask(from, List.of("FORCE", group, highest), survivors.nodes());
     leaderlessSince.remove(group);
   }
 

@@ -5,20 +5,34 @@ import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** The replicas of one group on the nodes that are not lost, and what can be made of them. */
 record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
+  private static final Comparator<ReplicaLog> BY_LOG =
+      Comparator.comparing(ReplicaLog::lastTerm).thenComparing(ReplicaLog::lastIndex);
+
   boolean isServing() {
     return logs.stream().anyMatch(ReplicaLog::leading);
   }
 
   /** Forcing such a group could discard what it commits between our look and our order. */
   boolean mayRecoverByItself() {
-    long trusted =
-        logs.stream().filter(log -> log.trusted() && group.members().contains(log.node())).count();
-    return 2 * trusted > group.members().size()
+    return isMajority(ReplicaLog::trusted)
         || logs.stream().anyMatch(log -> log.elected() || log.forcing());
+  }
+
+  /** By the latest log's own members: during a move, the topology cannot say who votes. */
+  private boolean isMajority(Predicate<ReplicaLog> condition) {
+    List<Integer> nodes = logs.stream().filter(condition).map(ReplicaLog::node).toList();
+    Predicate<List<Integer>> mostOf =
+        voters -> 2 * voters.stream().filter(nodes::contains).count() > voters.size();
+    return logs.stream()
+        .max(BY_LOG)
+        .filter(it -> mostOf.test(it.voters()))
+        .filter(it -> it.outgoing().isEmpty() || mostOf.test(it.outgoing()))
+        .isPresent();
   }
 
   /**
@@ -28,7 +42,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   Optional<ReplicaLog> best() {
     List<ReplicaLog> whole = logs.stream().filter(ReplicaLog::whole).toList();
     return whole.stream()
-        .max(Comparator.comparing(ReplicaLog::lastTerm).thenComparing(ReplicaLog::lastIndex))
+        .max(BY_LOG)
         .map(
             byLog ->
                 whole.stream()
@@ -51,12 +65,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   }
 
   ForcedRecovery.Loss loss() {
-    long withLogs =
-        logs.stream()
-            .filter(log -> group.members().contains(log.node()))
-            .filter(log -> log.whole() && log.lastIndex() > 0)
-            .count();
-    if (2 * withLogs > group.members().size()) {
+    if (isMajority(log -> log.whole() && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;
     }
     return best().filter(log -> log.lastIndex() > 0 || log.applied() > 0).isPresent()

@@ -47,6 +47,12 @@ class DiagnosisTest {
   }
 
   @Test
+  void aShardWithNoReplicaLeftCanOnlyStartAgainEmpty() {
+    assertThat(unavailable(REMOVED, REMOVED, REMOVED).cure())
+        .contains("`recover --accept-data-loss`", "empty");
+  }
+
+  @Test
   void noLossIsOfferedWhereItWouldNotHelp() {
     assertThat(
             List.of(

@@ -22,7 +22,7 @@ class FormerReplicasTest {
   @Test
   void theyDoNotServeTheShardEvenWhileItsRealNodesAreDown() throws Exception {
     try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
-      set(cluster, "old");
+      set(cluster, 3, "old");
       cluster.killAll();
       for (int node : FORMER) {
         DurabilityTest.copy(cluster.data(node), backups.resolve("node-" + node));
@@ -31,7 +31,7 @@ class FormerReplicasTest {
       cluster.run("move", 0, "--to", "3,4,5").succeeds();
       cluster.run("move", "directory", "--to", "3,4,5").succeeds();
       cluster.awaitHealthy();
-      set(cluster, "new");
+      set(cluster, 3, "new");
 
       cluster.killAll();
       for (int node : FORMER) {
@@ -39,13 +39,7 @@ class FormerReplicasTest {
         DurabilityTest.copy(backups.resolve("node-" + node), cluster.data(node));
         cluster.start(node);
       }
-      try (var client = cluster.connect(0)) {
-        for (var end = Instant.now().plusSeconds(6); Instant.now().isBefore(end); ) {
-          assertThat(client.call("GET", "k")).matches(Reply::asksAgain);
-          assertThat(client.call("TXN", "t", "IFEQ", "k", "old", "SET", "j", "1"))
-              .matches(Reply::asksAgain);
-        }
-      }
+      assertNeverAnswers(cluster);
       assertThat(cluster.status().nodes().subList(0, 3))
           .allMatch(node -> node.state() == Life.RECOVERING);
       assertThat(cluster.status().shards().getFirst().diagnosis().cure())
@@ -61,8 +55,45 @@ class FormerReplicasTest {
     }
   }
 
-  private static void set(TestCluster cluster, String value) throws Exception {
-    try (var client = cluster.connect(3)) {
+  @Test
+  void aNodeThatWasOnceTheOnlyMemberDoesNotServeAlone() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      set(cluster, 0, "old");
+      cluster.kill(0);
+      DurabilityTest.copy(cluster.data(0), backups.resolve("node-0"));
+      cluster.start(0);
+      cluster.run("add", 2).succeeds();
+      cluster.await(
+          "both groups have grown",
+          it -> it.allHealthy() && it.heldBy(2) == 1 && it.directoryReplicas().size() == 3);
+      set(cluster, 0, "new");
+
+      List.of(0, 2).forEach(cluster::kill);
+      Folders.erase(cluster.data(0));
+      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      cluster.start(0);
+      assertNeverAnswers(cluster);
+
+      cluster.start(2);
+      try (var client = cluster.connect(0)) {
+        assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+      }
+    }
+  }
+
+  /** For longer than a restarted node waits before it trusts its own topology. */
+  private static void assertNeverAnswers(TestCluster cluster) throws Exception {
+    try (var client = cluster.connect(0)) {
+      for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+        assertThat(client.call("GET", "k")).matches(Reply::asksAgain);
+        assertThat(client.call("TXN", "t", "IFEQ", "k", "old", "SET", "j", "1"))
+            .matches(Reply::asksAgain);
+      }
+    }
+  }
+
+  private static void set(TestCluster cluster, int node, String value) throws Exception {
+    try (var client = cluster.connect(node)) {
       assertThat(insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
     }
   }

@@ -188,6 +188,52 @@ class RecoverTest {
     }
   }
 
+  @Test
+  void aFolderFromAnEarlierRecoveryIsReplacedThoughNoSurvivorKnewOfIt() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      cluster.killAll();
+      DurabilityTest.copy(cluster.data(2), backups.resolve("before"));
+      loseTwoDisksAndRecover(cluster);
+      write(cluster, 0);
+      cluster.killAll();
+      DurabilityTest.copy(cluster.data(0), backups.resolve("between"));
+      Folders.erase(cluster.data(2));
+      DurabilityTest.copy(backups.resolve("before"), cluster.data(2));
+      loseTwoDisksAndRecover(cluster);
+      try (var client = cluster.connect(1)) {
+        insist(client, "SET", "key0", "second");
+        cluster.kill(0);
+        Folders.erase(cluster.data(0));
+        DurabilityTest.copy(backups.resolve("between"), cluster.data(0));
+        cluster.start(0);
+        awaitLeader(cluster, 0);
+        assertThat(insist(client, "GET", "key0")).isEqualTo(new Reply.Bulk("second"));
+        assertThat(insist(client, "DBSIZE")).isEqualTo(new Reply.Numeral(1));
+      }
+    }
+  }
+
+  @Test
+  void aSoleSurvivorDecidesDeadlinesByItsOwnClock() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      long until = System.currentTimeMillis();
+      List.of(1, 2).forEach(cluster::kill);
+      recover(cluster, "--lost", "1,2");
+      try (var client = cluster.connect(0)) {
+        assertThat(insist(client, "TXN", "t", "UNTIL", "" + until, "ADD", "a", "1").toString())
+            .contains("EXPIRED");
+      }
+    }
+  }
+
+  private static void loseTwoDisksAndRecover(TestCluster cluster) throws Exception {
+    Folders.erase(cluster.data(0));
+    Folders.erase(cluster.data(1));
+    List.of(0, 1, 2).forEach(cluster::start);
+    recover(cluster);
+    cluster.awaitHealthy();
+  }
+
   private static void awaitLeader(TestCluster cluster, Integer node) {
     cluster.await(
         "node " + node + " leads",

@@ -2,6 +2,7 @@ package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -96,6 +97,7 @@ public final class Host implements Machine<Object> {
     var rows = new TreeMap<Bytes, Object>();
     Rows.of(founding).forEach(row -> rows.put(row.key(), row.value()));
     rows.put(Rows.HELD, Tenants.wantedOn(node, founding));
+    rows.put(Rows.UNUSED, true);
     return rows;
   }
 
@@ -109,7 +111,12 @@ public final class Host implements Machine<Object> {
     chart = Rows.chartIn(context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE), chart);
     durable = chart.epoch();
     tenants.recover(context);
-    sync = new TopologySync(setting.seed(), context.self().node());
+    boolean firstStart = context.disk().get(Rows.UNUSED) != null;
+    if (firstStart) {
+      context.disk().write(List.of(new Disk.Delete(Rows.UNUSED)));
+    }
+    int leastTicks = firstStart ? 0 : settings.syncTicks();
+    sync = new TopologySync(setting.seed(), context.self().node(), leastTicks);
     if (!chart.equals(Chart.NONE)) {
       settle(context);
       publish(context);
@@ -172,7 +179,9 @@ public final class Host implements Machine<Object> {
         leader = Post.HEARSAY;
         report(context);
         if (sync != null) {
+          sync.tick();
           sync.askAll(chart, context);
+          finishSyncIfDue(context);
         } else if (reportedTo == Post.HEARSAY) {
           askAround(context);
         }

@@ -5,10 +5,12 @@ import java.util.Optional;
 
 /**
  * How placement paces itself. Time is counted in ticks, so a leader that was paused does not wake
- * to find every node dead. No value here bears on safety.
+ * to find every node dead. No promise rests on any value here.
  *
  * @param tick how often a host reports
  * @param resend how often an order is repeated
+ * @param syncTicks the least time that a restarted node's {@link TopologySync} takes. Nodes that
+ *     its disk does not name can reach it meanwhile
  * @param replicas how many a group should have, if there are enough nodes
  * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
  *     kept for operators
@@ -18,6 +20,7 @@ public record PlacementSettings(
     Duration tick,
     Duration resend,
     Patience patience,
+    int syncTicks,
     int replicas,
     int mostTasks,
     int mostReceipts) {
@@ -39,6 +42,7 @@ public record PlacementSettings(
         Duration.ofMillis(200),
         new Patience(
             Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds),
+        3,
         3,
         16,
         1024);

@@ -155,7 +155,8 @@ final class Reign {
   private void hailTheSilent(Context context) {
     Chart chart = register.committed();
     chart.members().stream()
-        .filter(member -> member.role() != Member.Role.REMOVED && roll.isDown(member.id()))
+        .filter(
+            member -> member.role() != Member.Role.REMOVED && roll.hasMissedAReport(member.id()))
         .forEach(member -> tell(member.id(), chart.epoch(), Optional.empty(), context));
   }
 

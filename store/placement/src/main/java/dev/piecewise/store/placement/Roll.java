@@ -57,6 +57,10 @@ final class Roll {
     return silenceOf(node) > patience.down();
   }
 
+  boolean hasMissedAReport(int node) {
+    return silenceOf(node) > 1;
+  }
+
   boolean isDead(int node) {
     return silenceOf(node) > patience.dead();
   }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 public final class Rows {
   static final Bytes HELD = Bytes.of("held");
 
+  /** On a founder's disk until its first start, when its chart cannot be out of date. */
+  static final Bytes UNUSED = Bytes.of("unused");
+
   private static final Bytes MEMBERS = Bytes.of("m");
   private static final Bytes GROUPS = Bytes.of("g");
   private static final Bytes RECEIPTS = Bytes.of("r");

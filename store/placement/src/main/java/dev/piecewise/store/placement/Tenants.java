@@ -74,7 +74,9 @@ final class Tenants {
   void list(Chart chart, Context context) {
     for (int group : wantedOn(context.self().node(), chart)) {
       if (!leaving.contains(group) && listed.add(group)) {
-        context.send(tenant(group, context), new Tenancy.Listed());
+        List<Integer> members = chart.remaining(chart.group(group).orElseThrow().members());
+        boolean alone = members.equals(List.of(context.self().node()));
+        context.send(tenant(group, context), new Tenancy.Listed(alone));
       }
     }
   }

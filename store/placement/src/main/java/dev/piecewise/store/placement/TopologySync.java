@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  *
  * <p>One node may stay silent. Former replicas can form a quorum only if their group has since
  * gained two other nodes, not counting one whose disk is damaged, and one of those two answers.
+ *
+ * <p>That holds only for the nodes that it knows of. So it also waits a little, for a directory
+ * that has moved to newer nodes to get in touch.
  */
 final class TopologySync {
   private final Chart seed;
@@ -23,14 +26,21 @@ final class TopologySync {
   /** Those that were asked back since the last tick. */
   private final TreeSet<Integer> askedBack = new TreeSet<>();
 
+  private int ticksLeft;
+
   /** The seed may name nodes that joined after the stored topology was written. */
-  TopologySync(Chart seed, int self) {
+  TopologySync(Chart seed, int self, int leastTicks) {
+    ticksLeft = leastTicks;
     this.seed = seed;
     done.add(self);
   }
 
-  void askAll(Chart chart, Context context) {
+  void tick() {
+    ticksLeft = Math.max(0, ticksLeft - 1);
     askedBack.clear();
+  }
+
+  void askAll(Chart chart, Context context) {
     awaited(chart).forEach(node -> ask(node, chart, context));
   }
 
@@ -51,7 +61,7 @@ final class TopologySync {
   }
 
   boolean isComplete(Chart chart) {
-    return !chart.equals(Chart.NONE) && awaited(chart).size() <= 1;
+    return ticksLeft == 0 && !chart.equals(Chart.NONE) && awaited(chart).size() <= 1;
   }
 
   List<Integer> awaited(Chart chart) {

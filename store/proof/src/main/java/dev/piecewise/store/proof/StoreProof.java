@@ -55,7 +55,7 @@ public final class StoreProof implements Suite {
             FairWeather.checks(),
             Together.controls(),
             Resharded.checks(),
-            List.of(FormerReplicaCheck.check()))
+            FormerReplicaChecks.all())
         .flatMap(List::stream)
         .toList();
   }

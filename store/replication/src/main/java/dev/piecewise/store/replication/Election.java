@@ -130,7 +130,9 @@ final class Election {
     if (!count(support.from())) {
       return;
     }
-    if (log.members().hasMajorityIn(blank) && !self.isForced()) {
+    if (self.isWronglyAlone()) {
+      context.mark("old disk of a sole member");
+    } else if (log.members().hasMajorityIn(blank) && !self.isForced()) {
       context.mark("too many logs lost");
     } else {
       stand(context);
@@ -143,7 +145,7 @@ final class Election {
 
   /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
   void onHandover(Context context) {
-    if (mayStand()) {
+    if (mayStand() && !self.isWronglyAlone()) {
       stand(context);
     }
   }

@@ -100,7 +100,7 @@ public final class Replica implements Machine<Object> {
     log = new StoredLog(context.disk());
     self = new Standing(log, context);
     if (listedFromTheStart) {
-      self.becomeListed();
+      self.becomeListed(true);
     }
     client = new Delivery(settings, log);
     election = new Election(settings.timing(), self, log);
@@ -174,8 +174,8 @@ public final class Replica implements Machine<Object> {
           election.start(context);
         }
       }
-      case Log.Listed() -> {
-        self.becomeListed();
+      case Log.Listed(boolean alone) -> {
+        self.becomeListed(alone);
         if (leader != null) {
           leader.advance(context);
         } else if (follower != null) {

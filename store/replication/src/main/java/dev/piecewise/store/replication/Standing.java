@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -26,6 +27,7 @@ final class Standing {
   private long term;
   private long epoch = Registration.NO_EPOCH;
   private boolean listed;
+  private boolean mayBeAlone;
   private boolean forced;
 
   Standing(StoredLog log, Context context) {
@@ -68,8 +70,14 @@ final class Standing {
     return !isTrusted() && !listed;
   }
 
-  void becomeListed() {
+  /** Whether its log names only itself, though the group has since been given other members. */
+  boolean isWronglyAlone() {
+    return !mayBeAlone && !isTrusted() && log.members().everyone().equals(List.of(node));
+  }
+
+  void becomeListed(boolean alone) {
     listed = true;
+    mayBeAlone |= alone;
   }
 
   /** Whoever makes a promise in the new term must sync first. */
@@ -89,7 +97,7 @@ final class Standing {
   /** An operator has accepted the loss of whatever this replica does not hold. */
   void becomeForced() {
     forced = true;
-    listed = true;
+    becomeListed(true);
   }
 
   boolean isForced() {

@@ -99,8 +99,11 @@ public final class Log {
    * From the owner, at most once after each start: a topology that is no older than this start
    * lists the replica. Until then it may be a former member on an old disk, whose fellows are the
    * same, so it counts towards no quorum unless a leader has brought it up to date.
+   *
+   * @param alone whether that topology gives the log no other member. If it does, a replica whose
+   *     disk names only itself has an old disk, and must not elect itself
    */
-  public record Listed() implements Request {}
+  public record Listed(boolean alone) implements Request {}
 
   /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
@@ -115,7 +118,7 @@ public final class Log {
    * of the log's promises spans this request. It is ignored unless the replica has no leader, and
    * has every command up to the end of its log.
    *
-   * @param highest the highest term, index or position that any of the members has reported
+   * @param highest at least the highest term, index or position that any member has reported
    */
   public record ForceRestart(List<Integer> members, long highest) implements Request {
     public ForceRestart {

@@ -107,10 +107,24 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
     var ranges = new ArrayList<ShardMap.Range>();
     for (Group shard : shards()) {
       Group.Share share = shard.share().orElseThrow();
-      ranges.add(new ShardMap.Range(share.slots(), shard.owner(), share.since()));
+      ranges.add(new ShardMap.Range(share.slots(), ownerOf(shard), share.since()));
     }
     ranges.sort(Comparator.comparing(ShardMap.Range::first));
     return new ShardMap(ranges);
+  }
+
+  /** Without the nodes that were declared lost, whose removal therefore raises the epoch. */
+  private ShardMap.Owner ownerOf(Group shard) {
+    List<Integer> left = remaining(shard.hosts());
+    if (left.isEmpty()) {
+      return shard.owner();
+    }
+    long changed =
+        shard.hosts().stream()
+            .filter(this::isRemoved)
+            .map(node -> members.get(node).epoch())
+            .reduce(shard.epoch(), Math::max);
+    return new ShardMap.Owner(shard.id(), left, changed);
   }
 
   /** The part of this chart that changed after an epoch. */

@@ -25,8 +25,11 @@ public final class Tenancy {
     }
   }
 
-  /** A topology that is no older than the node's start lists this replica. Sent once. */
-  public record Listed() implements Notice {}
+  /**
+   * A topology that is no older than the node's start lists this replica, perhaps as the only
+   * member. Sent once.
+   */
+  public record Listed(boolean alone) implements Notice {}
 
   /** Where the shards are now. */
   public record Routes(ShardMap map) implements Notice {}

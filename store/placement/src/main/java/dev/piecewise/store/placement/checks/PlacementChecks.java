@@ -67,7 +67,8 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(protocol(), PolicyChecks.all(), RemovalChecks.all())
+    return Stream.of(
+            protocol(), PolicyChecks.all(), RemovalChecks.all(), List.of(TopologySyncCheck.check()))
         .flatMap(List::stream)
         .toList();
   }

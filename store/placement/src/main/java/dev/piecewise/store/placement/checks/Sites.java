@@ -98,7 +98,7 @@ public record Sites(Chart founding, int replicas, int spares) {
 
   private Piece hosts(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
-    var settings = new PlacementSettings(ANY, ANY, patience, replicas(), 4, 64);
+    var settings = new PlacementSettings(ANY, ANY, patience, 1, replicas(), 4, 64);
     Piece piece =
         Piece.real("placement")
             .bind(

@@ -85,7 +85,7 @@ record RecoveryAdmin(Node node) {
         nodesWith(Member.Role.HOLDER, chart),
         chart.groups().stream()
             .filter(RecoveryAdmin::needsLeader)
-            .map(group -> new RecoveryState.GroupHosts(group.id(), group.members(), group.hosts()))
+            .map(group -> new RecoveryState.GroupHosts(group.id(), group.hosts()))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
         host.groups().stream()
@@ -139,6 +139,8 @@ record RecoveryAdmin(Node node) {
         log.trusted(),
         !log.fetching(),
         log.forcing(),
+        log.members().voters(),
+        log.members().outgoing(),
         log.lastTerm(),
         log.lastIndex(),
         log.stored(),

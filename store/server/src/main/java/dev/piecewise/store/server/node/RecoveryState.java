@@ -34,12 +34,13 @@ public record RecoveryState(
    *
    * @param hosts the members, and the nodes that a move is bringing in
    */
-  public record GroupHosts(int group, List<Integer> members, List<Integer> hosts) {}
+  public record GroupHosts(int group, List<Integer> hosts) {}
 
   /**
    * How much one replica holds.
    *
    * @param whole whether its table and its log together have every command up to the log's end
+   * @param outgoing the previous voters, while its log is in a joint configuration
    * @param stored the position at the end of its log
    * @param applied the position of its table
    */
@@ -52,6 +53,8 @@ public record RecoveryState(
       boolean trusted,
       boolean whole,
       boolean forcing,
+      List<Integer> voters,
+      List<Integer> outgoing,
       long lastTerm,
       long lastIndex,
       long stored,

@@ -140,7 +140,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           involved.addAll(founders);
         }
       }
-      case Log.Listed() -> {}
+      case Log.Listed _ -> {}
       case Log.ForceRestart _ -> throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire() -> replica.retiring = true;
       case Log.Closed() -> {

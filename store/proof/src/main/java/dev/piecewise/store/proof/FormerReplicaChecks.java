@@ -18,8 +18,11 @@ import dev.piecewise.store.contracts.placement.model.TrueCharts;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.placement.Rows;
 import dev.piecewise.store.placement.checks.Sites;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,22 +30,50 @@ import java.util.stream.Stream;
  * former nodes then come back on older disks, on which they still are the members of both groups.
  * One of the new nodes may lose its disk too.
  */
-final class FormerReplicaCheck {
+final class FormerReplicaChecks {
   private static final List<Integer> FORMER = List.of(0, 1, 2);
   private static final List<Integer> CURRENT = List.of(3, 4, 5);
   private static final List<Integer> GROUPS = List.of(0, Group.DIRECTORY);
   private static final Sites SITES = Sites.of(6, FORMER, List.of(FORMER));
   private static final Bounds BOUNDS = Bounds.standard().duplicates(20).inFlight(120);
 
-  private FormerReplicaCheck() {}
+  private FormerReplicaChecks() {}
 
-  static Check check() {
+  static List<Check> all() {
+    return List.of(afterAMove(), afterGrowth());
+  }
+
+  /** One old disk is enough if it names its own node as the only member. */
+  private static Check afterGrowth() {
+    var sites = new Sites(Sites.of(3, List.of(0), List.of(List.of(0))).founding(), 3, 0);
+    Predicate<View> hasGrown = view -> hasSettled(FORMER, List.of(1, 2), view);
+    return Check.named("store.former-sole-member")
+        .of(Resharded.store(sites, Sites.CALM))
+        .within(
+            Placements.anyOperator(sites.nodes(), List.of(), 0)
+                .watchedBy("restored nodes", RestoredNodes::new))
+        .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0))
+        .damageOnlyWhen("both groups have three members", hasGrown)
+        .invariant(
+            "a restored replica never elects itself alone",
+            view -> elected(view).noneMatch(it -> it.members().everyone().size() == 1))
+        .reachesMark("old disk of a sole member")
+        .search(
+            Search.deep(BOUNDS.crashes(1).damagedDisks(1), 300, 300)
+                .from(
+                    "both groups have three members",
+                    hasGrown,
+                    Search.deep(BOUNDS, 200, 4_000),
+                    2));
+  }
+
+  private static Check afterAMove() {
     List<Change> moves = GROUPS.stream().<Change>map(id -> new Change.Move(id, CURRENT)).toList();
     Search restoring =
         Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
             .from(
                 "both groups have moved",
-                FormerReplicaCheck::hasMoved,
+                FormerReplicaChecks::hasMoved,
                 Search.deep(BOUNDS, 200, 6_000),
                 2);
     return Check.named("store.former-replicas")
@@ -51,14 +82,15 @@ final class FormerReplicaCheck {
             Placements.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0, 1, 2, 3))
-        .damageOnlyWhen("both groups have moved", FormerReplicaCheck::hasMoved)
-        .invariant("a restored former replica is never elected", FormerReplicaCheck::noneIsElected)
+        .damageOnlyWhen("both groups have moved", FormerReplicaChecks::hasMoved)
+        .invariant(
+            "a restored former replica is never elected", view -> elected(view).findAny().isEmpty())
         .reachesMark("replica erased")
         .search(
             Search.deep(BOUNDS.crashes(1).damagedDisks(1), 200, 600)
                 .from(
                     "all three former nodes are back on old disks",
-                    FormerReplicaCheck::areRestored,
+                    FormerReplicaChecks::areRestored,
                     restoring,
                     4));
   }
@@ -76,10 +108,16 @@ final class FormerReplicaCheck {
 
   /** The moves are over once the two disks that are never damaged hold the final topology. */
   private static boolean hasMoved(View view) {
-    Chart latest = view.only(TrueCharts.class).latest();
     return view.only(AnyOperator.class).outcomes().size() == GROUPS.size()
-        && latest.groups().stream().allMatch(group -> group.hosts().equals(CURRENT))
-        && Stream.of(4, 5).allMatch(node -> stored(node, view).equals(latest));
+        && hasSettled(CURRENT, List.of(4, 5), view);
+  }
+
+  private static boolean hasSettled(List<Integer> members, List<Integer> informed, View view) {
+    Chart latest = view.only(TrueCharts.class).latest();
+    return !latest.equals(Chart.NONE)
+        && latest.groups().stream()
+            .allMatch(group -> group.task().isEmpty() && group.members().containsAll(members))
+        && informed.stream().allMatch(node -> stored(node, view).equals(latest));
   }
 
   private static boolean areRestored(View view) {
@@ -88,11 +126,12 @@ final class FormerReplicaCheck {
         && view.only(RestoredNodes.class).nodes.size() == FORMER.size();
   }
 
-  private static boolean noneIsElected(View view) {
+  private static Stream<ReplicaStatus> elected(View view) {
     List<Integer> restored = List.copyOf(view.only(RestoredNodes.class).nodes);
     return GROUPS.stream()
         .flatMap(id -> Cluster.started(view, Group.nameOf(id), restored).stream())
-        .noneMatch(replica -> replica.status().elected());
+        .map(Replica::status)
+        .filter(ReplicaStatus::elected);
   }
 
   private static Chart stored(int node, View view) {
