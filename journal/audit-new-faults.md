@@ -47,6 +47,19 @@ and logs had moved on, so the node failed before it could serve. `FOREIGN_DATA` 
 
 The three runs with seed 2 also reported an id that had both `-EXPIRED` and `+COMMITTED`. That is another defect of the old code, and needs none of these faults.
 
+## Against the fixed code
+
+On the same four cores. No run on code that had the fixes found a violation.
+
+| Commit | Seed | Faults | Operations | Seconds |
+|---|---|---|---|---|
+| f6edfb9 | 1 | `hung-disk` and the four stale kinds | 339,148 | 197 |
+| ec06e40, with the audit of 3e1e424 | 1 | All 35 kinds, as `PromisesTest` | 1,100,465 | 620 |
+| 6f5a25b | 2 | The nine new kinds, `kill`, `pause` and `cut-off`, with changes behind them | 617,524 | 379 |
+
+`status` showed a hung disk after 3.3 and 3.4 s. A stale fault takes 25 to 60 s here, much of it in starting processes. The audit with every fault had taken
+213 to 264 s on more cores, and I have not measured the new one there.
+
 ## A test that could pass without its faults
 
 `PromisesTest` left out partitions where nftables was missing, and passed. With `CI=true` it now fails if any fault is left out.
