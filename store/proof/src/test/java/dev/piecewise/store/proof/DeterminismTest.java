@@ -99,6 +99,13 @@ class DeterminismTest {
     DescribedPredicate<JavaClass> handlerOnly =
         JavaClass.Predicates.assignableTo(Context.class)
             .or(JavaClass.Predicates.assignableTo(Disk.class));
-    noFields().should().haveRawType(handlerOnly).check(MACHINE_CODE);
+    // A context may wrap another. A field that kept the wrapper would still break this rule.
+    noFields()
+        .that()
+        .areDeclaredInClassesThat()
+        .areNotAssignableTo(Context.class)
+        .should()
+        .haveRawType(handlerOnly)
+        .check(MACHINE_CODE);
   }
 }
