@@ -38,6 +38,8 @@ The steps are driven from the operator's command, and each is a message to a che
 Lost nodes are removed from the topology by the directory, as an ordinary change. We first planned to write that topology on the hosts directly. But a directory that is alive may be moving a shard at the same moment,
 and a forced one may know of changes that no host has heard of. So a host changes the topology itself in just one case, when the directory has no survivor at all.
 
+The directory also skips a million epochs then, because a shard ignores any order whose epoch is below that of one it has obeyed, and the topology may have lost that order.
+
 A group is forced only if it has had no leader for 5 s and has no trusted majority. Otherwise it might commit between the command's look and its order. We first counted that majority among the topology's members.
 The same review lost two nodes during a move, when the log was in a joint configuration, and the command waited for ever. It now counts among the members that the latest log names.
 

@@ -65,6 +65,9 @@ final class ForcedRecovery {
   /** The latest epoch that any node showed in the round before. */
   private long epochSeen = Long.MAX_VALUE;
 
+  /** Until the directory has been told of the loss, which it must be even if no node is lost. */
+  private boolean directoryForced;
+
   /** The survivors are the nodes that answered the survey. */
   ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
     this.cluster = cluster;
@@ -103,9 +106,10 @@ final class ForcedRecovery {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
     }
-    if (!newest.removed().containsAll(lost)) {
+    if (directoryForced || !newest.removed().containsAll(lost)) {
       var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
       Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
+      directoryForced = false;
       return Optional.of("the lost nodes to be removed");
     }
     recoverShards(leaderless);
@@ -139,6 +143,7 @@ final class ForcedRecovery {
     if (!lost.containsAll(directory.group().hosts())) {
       if (isDue(directory)) {
         force(directory);
+        directoryForced = true;
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =

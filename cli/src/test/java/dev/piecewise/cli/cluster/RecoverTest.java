@@ -63,6 +63,9 @@ class RecoverTest {
       }
       List.of(0, 1, 2).forEach(cluster::start);
       recover(cluster);
+      assertThat(LocalCluster.in(new ClusterFolder(dir)).survey().atlas().epoch())
+          .as("above the epoch of any order that was lost")
+          .isGreaterThan(1_000_000);
 
       cluster.run("move", 0, "--to", "3,4,1", "--timeout", "60s").succeeds();
       assertAllRead(cluster, 3);

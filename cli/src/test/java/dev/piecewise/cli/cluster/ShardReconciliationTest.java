@@ -10,6 +10,7 @@ import dev.piecewise.cli.Verb;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -119,21 +120,28 @@ class ShardReconciliationTest {
     }
   }
 
-  /** Shard 0 is paused, so shard 1 cannot learn the decisions before its folders are copied. */
+  /** Shard 0 cannot commit, so shard 1 cannot learn the decisions before its folders are copied. */
   private void backUpUndecidedVotes(TestCluster cluster) throws Exception {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
         var withId = cluster.connect(3);
         var plain = cluster.connect(3)) {
-      insist(plain, "MGET", "a", "b");
-      LOWER_NODES.forEach(cluster::pause);
+      // A coordinator holds a write back if it suspects the leader or has not written lately.
+      cluster.await("node 0 leads", it -> Objects.equals(it.shards().getFirst().leader(), 0));
+      insist(plain, "MSET", "a", "0", "b", "0");
+      insist(withId, "MSET", "a", "0", "b", "0");
+      insist(plain, "MSET", "a", "0", "b", "0");
+      List<Integer> followers = List.of(1, 2);
+      followers.forEach(cluster::pause);
       var first = threads.submit(() -> withId.call("TXN", "{b}id", "ADD", "{a}paid", "1"));
       var second = threads.submit(() -> plain.call("MSET", "{a}plain", "1", "{b}plain", "1"));
-      cluster.await("shard 1 has voted", status -> status.inDoubt() == 2);
+      cluster.await(
+          "shard 1 has voted",
+          status -> status.shards().getFirst().leader() == null && status.inDoubt() == 2);
       UPPER_NODES.forEach(cluster::pause);
       for (int node : UPPER_NODES) {
         DurabilityTest.copy(cluster.data(node), backups.resolve("node-" + node));
       }
-      LOWER_NODES.forEach(cluster::resume);
+      followers.forEach(cluster::resume);
       UPPER_NODES.forEach(cluster::resume);
       first.get();
       second.get();

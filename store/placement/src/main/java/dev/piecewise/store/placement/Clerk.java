@@ -188,6 +188,7 @@ final class Clerk {
         return refusal(Reason.NO_SUCH_NODE, node);
       }
     }
+    register.skipEpochs();
     for (int node : chart().remaining(nodes)) {
       register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
     }

@@ -24,6 +24,9 @@ final class Register {
   /** Beyond this, only the tasks that are under way may add writes, and they are few. */
   private static final int MOST_UNWRITTEN = 64;
 
+  /** Far more changes than every surviving node can have missed. */
+  private static final long EPOCHS_SKIPPED = 1 << 20;
+
   /** A write on its way, with what it will make true and what may then be said. */
   private record Unwritten(Chart chart, List<Post.Relay> answers) {}
 
@@ -67,6 +70,15 @@ final class Register {
   void putMember(int id, Member.Addresses addresses, Member.Role role) {
     long epoch = draft.epoch() + 1;
     put(new Chart(epoch, List.of(new Member(id, epoch, addresses, role)), List.of()));
+  }
+
+  /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */
+  void skipEpochs() {
+    long epoch = draft.epoch() + EPOCHS_SKIPPED;
+    Member any = draft.members().getFirst();
+    put(
+        new Chart(
+            epoch, List.of(new Member(any.id(), epoch, any.addresses(), any.role())), List.of()));
   }
 
   /** Stamps the group with the next epoch. */

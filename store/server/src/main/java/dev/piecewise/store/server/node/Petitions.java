@@ -39,7 +39,9 @@ final class Petitions implements Machine<Placement.Answer> {
    * @throws IllegalArgumentException if they name no change
    */
   CompletableFuture<Ruling> ask(List<String> words) {
-    ClusterConfig.require(words.size() >= 3, "CHANGE takes an id, a verb and its arguments");
+    ClusterConfig.require(
+        words.size() >= 3 || (words.size() == 2 && words.getLast().equalsIgnoreCase("LOST")),
+        "CHANGE takes an id, a verb and its arguments");
     ClusterConfig.require(waiting.size() < MOST_WAITING, "too many changes are waiting");
     long id = Long.parseLong(words.getFirst());
     Change change = parse(words.get(1), words.subList(2, words.size()));
