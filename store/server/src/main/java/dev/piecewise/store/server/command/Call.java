@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.command;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.resp.Reply;
@@ -9,12 +10,24 @@ import java.util.List;
 /** One command from a client, reduced to what decides its order and its effect. */
 public sealed interface Call extends Parsed {
   /** GET, SET and their like: operations that run together. */
-  record Data(List<Op> ops, Shape shape) implements Call {}
+  record Data(List<Op> ops, Shape shape) implements Call {
+    /**
+     * Whether it only reads, so that outside MULTI it may overlap with TXN calls and other reads.
+     */
+    public boolean isRead() {
+      for (Op op : ops) {
+        if (Meaning.mayWrite(op)) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
 
   /** MSETNX, the one command where what happens to a key depends on other keys. */
   record SetAllIfAbsent(List<Op.Set> sets) implements Call {}
 
-  /** TXN and TXN.STATUS, which may run together with their neighbours of the same kind. */
+  /** TXN and TXN.STATUS, which need not wait for each other, nor for earlier reads. */
   record Concurrent(Command command) implements Call {}
 
   /** SCAN, DBSIZE and FLUSHALL. A scan shows only the keys that match. */

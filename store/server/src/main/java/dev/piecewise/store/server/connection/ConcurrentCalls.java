@@ -1,41 +1,221 @@
 package dev.piecewise.store.server.connection;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.server.command.Answers;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.resp.Reply;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 
-/** The TXN calls that are under way together, and the replies that wait for earlier ones. */
+/**
+ * A run of TXN calls and reads that are under way together, and the replies that wait for earlier
+ * ones. A TXN starts at once. A read starts once every earlier call on its keys has its answer.
+ *
+ * <p>Equal reads that may start together share one request, or those of a hot key would take a
+ * round trip each. An answer to a read that there is no room to keep is dropped, and asked for
+ * again. That is safe, because nothing that has to follow the read has started.
+ */
 final class ConcurrentCalls {
-  private final TreeMap<Long, Reply> early = new TreeMap<>();
+  private static final int FIRST_READ_WINDOW = 16;
+
+  /** A call that has not been replied to. */
+  private static final class Pending {
+    final long tag;
+    final Call call;
+
+    /** For a read that has been requested: the calls that the answer is for, this one first. */
+    List<Pending> sharers = List.of();
+
+    /** Null until it has its answer. */
+    Reply reply;
+
+    Pending(long tag, Call call) {
+      this.tag = tag;
+      this.call = call;
+    }
+  }
+
+  /** What to ask of the store. */
+  record Request(long tag, Command command) {}
+
+  private final ConnectionSettings settings;
+  private final Outbox outbox;
+  private final Map<Long, Pending> byTag = new HashMap<>();
+
+  /** The calls on each key that have no answer yet, in the order in which they were sent. */
+  private final Map<Bytes, List<Pending>> byKey = new HashMap<>();
+
+  /** The tags of the reads that have come first in the queue of some key, and are not requested. */
+  private final TreeSet<Long> candidates = new TreeSet<>();
 
   /** The tags from {@code first} up to but not including {@code next} are not yet replied to. */
   private long first;
 
   private long next;
+  private int openReads;
+
+  /** How many requests for reads may be open. It is small while their answers are large. */
+  private int readWindow;
+
+  /** The weight of the replies to reads that wait for earlier replies. */
+  private long heldBytes;
+
+  ConcurrentCalls(ConnectionSettings settings, Outbox outbox) {
+    this.settings = settings;
+    this.outbox = outbox;
+    readWindow = Math.min(FIRST_READ_WINDOW, settings.concurrentReads());
+  }
+
+  static boolean mayOverlap(Call call) {
+    return call instanceof Call.Concurrent || (call instanceof Call.Data data && data.isRead());
+  }
 
   long size() {
     return next - first;
   }
 
-  /** Returns the tag for one more call. */
-  long begin() {
-    return next++;
+  Request addTransaction(Call.Concurrent call) {
+    return new Request(add(call), call.command());
   }
 
-  /** Passes on every reply that this one was holding up, in the order of the calls. */
-  void finish(long tag, Reply reply, Consumer<Reply> inOrder) {
-    boolean open = tag >= first && tag < next && !early.containsKey(tag);
-    Require.ofSender(open, "a request is answered once");
-    for (Reply ready = tag == first ? reply : null; ready != null; ready = early.remove(++first)) {
-      inOrder.accept(ready);
+  /** Its request comes from {@link #nextRead}, now or later. */
+  void addRead(Call.Data read) {
+    candidates.add(add(read));
+  }
+
+  /** The request for the oldest read that may start now, or null. */
+  Request nextRead() {
+    while (openReads < readWindow && !candidates.isEmpty()) {
+      // While replies pile up, only the read that they are waiting for would be kept.
+      if (heldBytes >= settings.replyBytes() && candidates.first() != first) {
+        return null;
+      }
+      Pending read = byTag.get(candidates.removeFirst());
+      if (isInEveryQueueAt(0, read)) {
+        read.sharers = equalReadsFrom(read);
+        openReads++;
+        return new Request(read.tag, new Command.Run(opsOf(read)));
+      }
     }
-    if (tag >= first) {
-      early.put(tag, reply);
-    } else if (first == next) {
+    return null;
+  }
+
+  /** Takes an answer, and passes on every reply that it was holding up. */
+  void finish(long tag, Answer answer) {
+    Pending asked = byTag.get(tag);
+    Require.ofSender(
+        asked != null
+            && asked.reply == null
+            && (asked.call instanceof Call.Concurrent || !asked.sharers.isEmpty()),
+        "a request is answered once");
+    if (asked.call instanceof Call.Concurrent) {
+      settle(asked, Answers.ofTransaction(answer));
+    } else {
+      finishRead(asked, answer);
+    }
+    if (first == next) {
       // Starting over makes idle connections alike, whatever they did before.
       first = 0;
       next = 0;
     }
+  }
+
+  private void finishRead(Pending asked, Answer answer) {
+    List<Pending> sharers = asked.sharers;
+    asked.sharers = List.of();
+    openReads--;
+    for (Pending read : sharers) {
+      if (!outbox.hasRoom() || (heldBytes >= settings.replyBytes() && read.tag != first)) {
+        candidates.add(read.tag);
+        return;
+      }
+      candidates.remove(read.tag);
+      Reply reply = replyTo((Call.Data) read.call, answer);
+      long weight = Reply.weight(reply);
+      int widest = Math.min(readWindow + 1, settings.concurrentReads());
+      readWindow = Math.clamp(settings.replyBytes() / weight, 1, widest);
+      heldBytes += weight;
+      settle(read, reply);
+    }
+  }
+
+  private static Reply replyTo(Call.Data read, Answer answer) {
+    return switch (answer) {
+      case Answer.Committed(List<Result> results) -> read.shape().of(results);
+      case Answer.Declined declined -> Problems.of(declined.why());
+      default -> Answers.unsettled(answer);
+    };
+  }
+
+  private long add(Call call) {
+    var pending = new Pending(next++, call);
+    byTag.put(pending.tag, pending);
+    for (Op op : opsOf(pending)) {
+      List<Pending> queue = byKey.computeIfAbsent(op.key(), _ -> new ArrayList<>(2));
+      if (queue.isEmpty() || queue.getLast().tag != pending.tag) {
+        queue.add(pending);
+      }
+    }
+    return pending.tag;
+  }
+
+  private void settle(Pending answered, Reply reply) {
+    answered.reply = reply;
+    for (Op op : opsOf(answered)) {
+      List<Pending> queue = byKey.get(op.key());
+      int place = queue == null ? -1 : queue.indexOf(answered);
+      if (place >= 0) {
+        queue.remove(place);
+        if (queue.isEmpty()) {
+          byKey.remove(op.key());
+        } else if (place == 0 && queue.getFirst().call instanceof Call.Data) {
+          candidates.add(queue.getFirst().tag);
+        }
+      }
+    }
+    while (first < next && byTag.get(first).reply != null) {
+      Pending oldest = byTag.remove(first++);
+      heldBytes -= oldest.call instanceof Call.Data ? Reply.weight(oldest.reply) : 0;
+      outbox.add(oldest.reply);
+    }
+  }
+
+  /** A read that is first on all its keys, and the equal reads that are directly behind it. */
+  private List<Pending> equalReadsFrom(Pending read) {
+    List<Pending> queue = byKey.get(opsOf(read).getFirst().key());
+    int count = 1;
+    while (count < queue.size()
+        && queue.get(count).call instanceof Call.Data other
+        && other.ops().equals(opsOf(read))
+        && isInEveryQueueAt(count, queue.get(count))) {
+      candidates.remove(queue.get(count++).tag);
+    }
+    return new ArrayList<>(queue.subList(0, count));
+  }
+
+  private boolean isInEveryQueueAt(int place, Pending read) {
+    for (Op op : opsOf(read)) {
+      if (byKey.get(op.key()).get(place).tag != read.tag) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Op> opsOf(Pending pending) {
+    return switch (pending.call) {
+      case Call.Data read -> read.ops();
+      case Call.Concurrent(Command.RunOnce transaction) -> transaction.ops();
+      default -> List.of();
+    };
   }
 }

@@ -10,7 +10,6 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.server.command.Answers;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.resp.Reply;
@@ -20,7 +19,8 @@ import java.util.Optional;
 
 /**
  * Runs one client's calls against a coordinator. Requests that are open together take effect in any
- * order, so at any time there is either one {@link Job} or a run of TXN calls, and never both.
+ * order, so at any time there is either one {@link Job} or a run of {@link ConcurrentCalls}, and
+ * never both.
  *
  * <p>Serves {@link Line#CONNECTION} and {@link Store#CLIENT}.
  */
@@ -35,7 +35,7 @@ public final class Connection implements Machine<Object> {
   /** The calls that have not begun. The socket bounds how many there are. */
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
-  private final ConcurrentCalls concurrent = new ConcurrentCalls();
+  private final ConcurrentCalls concurrent;
   private final Watches watches = new Watches();
 
   /** Null outside MULTI. */
@@ -53,6 +53,7 @@ public final class Connection implements Machine<Object> {
     this.settings = settings;
     this.outbox = new Outbox(socket, settings.replyBytes());
     this.breadth = new Breadth(settings);
+    this.concurrent = new ConcurrentCalls(settings, outbox);
   }
 
   @Override
@@ -64,7 +65,7 @@ public final class Connection implements Machine<Object> {
       }
       case Line.Room _ -> outbox.gotRoom();
       case Store.Reply(long tag, Answer answer) when tag != JOB_TAG ->
-          concurrent.finish(tag, Answers.ofTransaction(answer), outbox::add);
+          concurrent.finish(tag, answer);
       case Store.Reply(_, Answer answer) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
@@ -88,6 +89,9 @@ public final class Connection implements Machine<Object> {
         begin(waiting.removeFirst(), context);
       }
     }
+    while (outbox.hasRoom() && concurrent.nextRead() instanceof ConcurrentCalls.Request read) {
+      ask(read.tag(), read.command(), true, context);
+    }
     outbox.flush(context);
   }
 
@@ -97,7 +101,7 @@ public final class Connection implements Machine<Object> {
   }
 
   private boolean mayBeginNext() {
-    boolean alongside = waiting.peekFirst() instanceof Call.Concurrent;
+    boolean alongside = ConcurrentCalls.mayOverlap(waiting.peekFirst());
     // A patient client's calls wait here, and a hasty one's where they can be refused.
     int most = patient ? settings.patientCalls() : settings.concurrentCalls();
     return !waiting.isEmpty() && concurrent.size() < (alongside ? most : 1);
@@ -105,7 +109,11 @@ public final class Connection implements Machine<Object> {
 
   private void begin(Call call, Context context) {
     switch (call) {
-      case Call.Concurrent(Command command) -> ask(concurrent.begin(), command, context);
+      case Call.Concurrent transaction -> {
+        ConcurrentCalls.Request request = concurrent.addTransaction(transaction);
+        ask(request.tag(), request.command(), patient, context);
+      }
+      case Call.Data data when data.isRead() -> concurrent.addRead(data);
       case Call.Data data -> job = breadth.begin(data, waiting, context);
       case Call.SetAllIfAbsent all -> job = new SingleJobs.SetAllIfAbsent(all);
       case Call.Keyspace keyspace -> job = new SingleJobs.Keyspace(keyspace);
@@ -160,7 +168,7 @@ public final class Connection implements Machine<Object> {
       settle(new Answer.Committed(List.of()));
     } else {
       jobAwaitsAnswer = true;
-      ask(JOB_TAG, request, context);
+      ask(JOB_TAG, request, true, context);
     }
   }
 
@@ -171,8 +179,7 @@ public final class Connection implements Machine<Object> {
     }
   }
 
-  private void ask(long tag, Command command, Context context) {
-    boolean waits = patient || tag == JOB_TAG;
+  private void ask(long tag, Command command, boolean waits, Context context) {
     context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, waits));
   }
 }

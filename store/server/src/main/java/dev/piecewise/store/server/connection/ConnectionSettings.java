@@ -10,8 +10,9 @@ import java.time.Duration;
  * @param longPipeline a batch spans slots only if this many calls are waiting
  * @param firstBatchSlots how many it may span at first
  * @param slowBatch a batch that takes this long lowers the limit on slots
- * @param concurrentCalls how many TXN and TXN.STATUS calls may be begun and not yet replied to
+ * @param concurrentCalls how many TXN calls and reads may be begun and not yet replied to
  * @param patientCalls the same for a client that would rather wait than be refused
+ * @param concurrentReads how many requests for reads may be open
  * @param replyBytes after this much of replies, the connection asks the socket for room
  * @param spareGuesses how often other clients may overturn what an EXEC guessed of its MSETNX
  *     commands, before it is answered TRYAGAIN
@@ -24,8 +25,10 @@ public record ConnectionSettings(
     Duration slowBatch,
     int concurrentCalls,
     int patientCalls,
+    int concurrentReads,
     int replyBytes,
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
-      new ConnectionSettings(256, 1 << 20, 8, 16, Duration.ofMillis(30), 8_192, 128, 1 << 20, 16);
+      new ConnectionSettings(
+          256, 1 << 20, 8, 16, Duration.ofMillis(30), 8_192, 128, 256, 1 << 20, 16);
 }

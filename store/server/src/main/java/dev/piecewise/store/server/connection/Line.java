@@ -20,7 +20,7 @@ public final class Line {
 
   /**
    * @param patient whether the client seems to prefer waiting to a refusal of its TXN calls. All
-   *     other calls are patient, since a connection runs only one at a time
+   *     other calls are patient, since a connection has only a few of them open
    */
   public record Calls(List<Call> calls, boolean patient) implements Input {}
 

@@ -31,9 +31,9 @@ public final class ConnectionChecks implements Suite {
   private static final Map<Bytes, Cell> KEYS =
       Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT);
 
-  /** Batches of three operations, two TXN calls at a time, and room for about four replies. */
+  /** Batches of three operations, three overlapping calls, and room for about four replies. */
   public static final ConnectionSettings TINY =
-      new ConnectionSettings(3, 64, 2, 2, Duration.ofMillis(1), 2, 1, 64, 1);
+      new ConnectionSettings(3, 64, 2, 2, Duration.ofMillis(1), 3, 2, 2, 64, 1);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
@@ -69,6 +69,21 @@ public final class ConnectionChecks implements Suite {
       List.of(
           Habits.of(3, 3, "TXN t ADD a 1", "TXN u ADDMIN a -1 0", "TXN.STATUS t", "GET a"),
           Habits.of(1, 1, "TXN t ADD a 1", "TXN t ADD b 1"));
+
+  private static final List<Habits> OVERLAPS =
+      List.of(
+          Habits.of(
+              1,
+              1,
+              "GET a; GET b; GET a",
+              "GET a; GET a; MGET a b",
+              "TXN t ADD a 1; GET a; GET b",
+              "GET b; TXN t ADD a 1; GET a",
+              "GET a; TXN t ADD a 1; GET a",
+              "MGET a b; GET b; MGET a b",
+              "GET a; SET a 7; GET a",
+              "SET a 7; TXN t ADD a 1; SET a 9; GET a"),
+          Habits.of(1, 1, "INCR a", "MSET a 5 b 5"));
 
   private static final String[] EVERYTHING = {
     "SET a x; INCR a; GET b",
@@ -146,6 +161,8 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("went on after a decline", "reply EXECABORT", "reply array"),
         refinement("txn", TRANSACTIONS, small)
             .reachesMark("reply COMMITTED", "reply DECLINED 0", "reply IDREUSED", "reply UNKNOWN"),
+        refinement("overlap", OVERLAPS, small)
+            .reachesMark("reply COMMITTED", "reply INDOUBT", "asked for room"),
         refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
             .reaches("a crash", view -> view.crashes() == 1),
         refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))

@@ -23,9 +23,10 @@ import java.util.TreeMap;
 
 /**
  * What clients are promised, behind every connection's address. Each call takes effect in one step,
- * between when it is sent and when it is answered. One client's calls do so in order, except that
- * neighbouring TXN calls need not. TRYAGAIN means no effect; INDOUBT, or a crash, means that the
- * step may come at any later time.
+ * between when it is sent and when it is answered. One client's calls do so in order, except that a
+ * TXN call may pass earlier TXN calls and reads, and a read may pass those of them that share no
+ * key with it. TRYAGAIN means no effect; INDOUBT, or a crash, means that the step may come at any
+ * later time.
  *
  * <p>It knows nothing of batches or guesses. It leaves out the size limits, and what only the
  * store's model has to say: deadlines, forgetting, and the commands on the whole keyspace.
@@ -101,6 +102,9 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
     for (int position : conversation.positionsThatMayTakeEffect()) {
       actions.will("perform " + position + " at " + address, _ -> perform(conversation, position));
     }
+    for (int position : conversation.positionsAheadOfARead()) {
+      offerEarlyFailures(address, conversation, position, actions);
+    }
     if (!conversation.stages.isEmpty()) {
       offerReplies(address, conversation, actions);
     }
@@ -125,7 +129,31 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
     conversation.advance();
   }
 
-  /** A failure is chosen only here, where it shows, which keeps the model's hidden states few. */
+  /** A call may fail before its reply is due, which shows in what a later read can see. */
+  private void offerEarlyFailures(
+      Ref<?> address, Conversation conversation, int position, Actions actions) {
+    Stage stage = conversation.stages.get(position);
+    if (!(stage instanceof Stage.Declining)) {
+      actions.mishap(
+          "refuse " + position + " at " + address,
+          _ -> {
+            conversation.stages.set(position, new Stage.Done(Problems.TRY_AGAIN));
+            conversation.advance();
+          });
+    }
+    actions.mishap(
+        "doubt " + position + " at " + address,
+        _ -> {
+          abandon(stage);
+          conversation.stages.set(position, new Stage.Done(Problems.IN_DOUBT));
+          conversation.advance();
+        });
+  }
+
+  /**
+   * Other failures are chosen only here, where they show, which keeps the model's hidden states
+   * few.
+   */
   private void offerReplies(Ref<?> address, Conversation conversation, Actions actions) {
     Stage oldest = conversation.stages.getFirst();
     if (oldest instanceof Stage.Done done) {

@@ -1,10 +1,13 @@
 package dev.piecewise.store.server.connection.model;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,24 +26,68 @@ final class Conversation {
   private final TreeMap<Bytes, Long> watched = new TreeMap<>();
   private final TreeSet<Bytes> unprotected = new TreeSet<>();
 
-  /** Gives each call its turn once all before it are done, or if it and they are TXN calls. */
+  /** Gives each call its turn, once every earlier call that it has to follow is done. */
   void advance() {
-    boolean alongside = false;
+    var undone = new ArrayList<Stage>();
     for (int position = 0; position < stages.size(); position++) {
-      if (stages.get(position) instanceof Stage.Waiting(Call call)) {
-        if (alongside && !(call instanceof Call.Concurrent)) {
-          return;
-        }
+      if (stages.get(position) instanceof Stage.Waiting(Call call)
+          && undone.stream().allMatch(earlier -> mayPass(call, callOf(earlier)))) {
         stages.set(position, queued == null ? outsideMulti(call) : insideMulti(call));
       }
-      switch (stages.get(position)) {
-        case Stage.Done _ -> {}
-        case Stage.Ready(Call.Concurrent _), Stage.Declining _ -> alongside = true;
-        default -> {
-          return;
-        }
+      if (!(stages.get(position) instanceof Stage.Done)) {
+        undone.add(stages.get(position));
       }
     }
+  }
+
+  /** The positions, after the first, of the calls whose failure would let a later read go on. */
+  List<Integer> positionsAheadOfARead() {
+    return positionsThatMayTakeEffect().stream()
+        .filter(position -> position > 0 && mayOverlap(callOf(stages.get(position))))
+        .filter(
+            position ->
+                stages.subList(position, stages.size()).stream()
+                    .anyMatch(later -> later instanceof Stage.Waiting(Call call) && isRead(call)))
+        .toList();
+  }
+
+  /** The only exceptions to the order of a connection. */
+  private static boolean mayPass(Call call, Call earlier) {
+    return mayOverlap(earlier)
+        && (call instanceof Call.Concurrent
+            || (isRead(call) && Collections.disjoint(keysOf(call), keysOf(earlier))));
+  }
+
+  private static boolean mayOverlap(Call call) {
+    return call instanceof Call.Concurrent || isRead(call);
+  }
+
+  private static Call callOf(Stage stage) {
+    return switch (stage) {
+      case Stage.Waiting waiting -> waiting.call();
+      case Stage.Ready ready -> ready.call();
+      case Stage.Declining declining -> new Call.Concurrent(declining.transaction());
+      case Stage.Transaction _ -> Call.Control.EXEC;
+      case Stage.Done _ -> throw new IllegalArgumentException("a call that is done has no order");
+    };
+  }
+
+  private static boolean isRead(Call call) {
+    return call instanceof Call.Data data && data.ops().stream().allMatch(Conversation::isRead);
+  }
+
+  static boolean isRead(Op op) {
+    return op instanceof Op.Get || op instanceof Op.Exists || op instanceof Op.Length;
+  }
+
+  private static List<Bytes> keysOf(Call call) {
+    List<Op> ops =
+        switch (call) {
+          case Call.Data data -> data.ops();
+          case Call.Concurrent(Command.RunOnce transaction) -> transaction.ops();
+          default -> List.of();
+        };
+    return ops.stream().map(Op::key).toList();
   }
 
   List<Integer> positionsThatMayTakeEffect() {

@@ -3,6 +3,7 @@ package dev.piecewise.store.server.connection.model;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
@@ -10,6 +11,7 @@ import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.Line;
 import dev.piecewise.store.server.resp.Reply;
+import java.util.List;
 
 /**
  * The promises of one node's connection that its replies alone do not show: it bounds its work, it
@@ -46,9 +48,13 @@ public final class Pacing implements Monitor {
 
   private void sent(Object message) {
     if (message instanceof Store.Request(_, _, Command command, _)) {
+      boolean read =
+          command instanceof Command.Run(List<Op> ops)
+              && ops.stream().allMatch(Conversation::isRead);
       boolean exclusive =
-          !(command instanceof Command.RunOnce || command instanceof Command.Status);
-      Require.that(open == 0 || !(exclusive || openIsExclusive), "only TXN calls run together");
+          !(read || command instanceof Command.RunOnce || command instanceof Command.Status);
+      Require.that(
+          open == 0 || !(exclusive || openIsExclusive), "only TXN calls and reads run together");
       Require.that(++open <= settings.concurrentCalls(), "open requests are bounded");
       Require.that(unreadBytes < settings.replyBytes(), "no request while the socket lacks room");
       openIsExclusive = exclusive;
