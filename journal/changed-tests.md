@@ -82,3 +82,31 @@ Without the spare timers, all 31 staged checks of the store found all their star
 unchanged code. The harmless patch `clearance-waits-for-a-beat` did: with it, a log is founded only after a heartbeat, and the searches for a founded log failed.
 That one search, `Group.onceFounded`, now declares four timers, and finds its state with and without the patch. The three exhaustive searches that we compared visit
 the same number of states from there as before.
+
+# The changes since d5f06d2
+
+An independent review read the changes to tests that came with the fixes for former replicas, forced recovery and duplicate ids. Some were made after a failure.
+The judgements come from reading the changes; the review did not plant bugs to confirm them.
+
+## As strict, or stricter
+
+| Change | Judgement |
+|---|---|
+| The set-up in `ShardReconciliationTest.backUpUndecidedVotes` pauses shard 0's followers, not all its nodes, and writes first | As strict. It copies the same two undecided votes, and no assertion or limit changed |
+| `FormerReplicasTest` demands refusals for 8 s, not 6, and has a case for a sole member | Stricter. After the new wait of 3 s, it watches for 5 s where it had about 6, which is still many election timeouts |
+| The audit's `stale-*` faults add nodes after the copy, and leave one former node undrained in one case of four (3e1e424) | No judgement changed, and both cases are new. The old case, in which the folders know every node, is now rarer. The faults have not been run against the old code in this form. The local `cluster.json` lists the new nodes, so the audit does not test a configuration that omits them |
+| In the checks of duplicate ids, a table is copied from either process (cf0f5cc) | Stricter for safety, since every old behaviour remains. Progress now assumes that a copy sometimes reaches the process that has the data, as those checks already assume of messages |
+| `reply-of-an-earlier-term.schedule` has five members and no restart | As strict. The patch and the monitor that must break are the same. Fencing rightly rejects the reply that the old schedule used |
+| Runs of `participant.progress.long-lived` have 400 steps, not 200, and those of `placement.repairs.past-stuck-ones` 600, not 300 | As strict. The steps bound the search, and not the time allowed for progress. The patience, the number of runs and the states that must be reached are unchanged |
+| `Group.onceFounded` declares four timers | As strict. It bounds only the search for a starting state, and the bound is declared. These checks no longer show that a founding needs no timer, which was never promised |
+| `RecoverTest` demands an epoch above a million (7d67669) | An added assertion. It shows that the epoch skips, but no test shows a shard obeying an order that it would have ignored |
+
+## Weaker
+
+| Change | What was lost | What would restore it |
+|---|---|---|
+| `DeterminismTest` lets any class that implements `Context` keep a `Context` or a `Disk` (41b3f7e) | Only one class needs this. A machine that also implemented `Context` could keep either unnoticed | Exempt `ReplicaProcess.Readdressed` alone |
+| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Demand that the surviving half of an acknowledged `MSET` is either kept or listed |
+| `OperatorTest` was deleted with `--accept-risk` | Its subject is gone. But it also showed that the invariant "no quorum would elect a log that lacks a commit" can fail, and no test or committed trace names that invariant now | A trace of a planted bug that breaks it |
+| `Vouching` was deleted | `replication.forced-restart*` demands the same progress of the new mechanism, but not replication's invariants before the restart. It was also the one check that is recorded as having found `reply-of-an-earlier-term` by search, so `benchmarks/data/bugs-runs.csv` credits a check that is gone | Search for that bug again. Its schedule still guards it |
+| `RollCallChecks` was deleted, and for some commits nothing replaced it | `placement.topology-sync` has the same bound of one node, and adds old disks. It does not demand that the exchange ends while one node is gone for good, as `placement.short-roll-call` did. Other checks demand that nodes end up informed, but the directory can see to that | Demand it with one node gone and no directory |
