@@ -24,7 +24,8 @@ is restored a year later, is then simply behind the base, and ordinary snapshot 
 and the log's resumes it.
 
 We first took "the old log" to be what the survivors report. A review then ran two recoveries, the second from a folder that had not seen the first. Both began at the same base, and a folder from between them was taken for current. The base
-now also lies above the operator's clock, counted in millionths of a millisecond, so recoveries are ordered unless that clock goes back.
+now also lies above the operator's clock, counted in millionths of a millisecond, so recoveries are ordered unless that clock goes back. That was not yet true: a second review showed that a gap of 2^40 is 17 minutes of that clock, so two recoveries in a row ran ahead of it.
+The gap is now 2^30, one second of it, and a recovery takes at least five.
 
 **The price** is a full copy of each forced shard to each other survivor, during which the shard does not serve, even when nothing was lost. We could have served at once from the one replica, but
 then new writes would have had a single copy although a second node was at hand.

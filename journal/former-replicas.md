@@ -37,6 +37,9 @@ cluster would cure that, but we could not prove one safe, and chose the rule tha
 and one node is all the members. The same happened after a recovery that left one survivor. The flag now also says whether the topology has other members, and if so a replica whose log names only itself does not stand.
 The review proposed to compare the two lists in general. That would stop a group after a power cut late in a move, when the log is rightly ahead of the topology. `store.former-sole-member` finds the hole in 6 runs.
 
+**A sole member that gained only one node.** A second review grew a group from one member to two, and restored the first node while the second was down. The exchange lets one node stay silent, so the restored node served stale reads.
+The check had missed it because it always grew the group to three. `store.former-sole-member.pair` finds it in 31 runs. The host of a sole member now waits for every node that may hold replicas.
+
 **Nodes that an old disk has never heard of.** Three former nodes that know only each other completed their exchange in milliseconds, though the real directory was within reach and would have contacted them a few seconds later. In three tries a client got 61 to 102 stale reads each.
 A restarted node now waits three seconds before it relies on that exchange, and the directory contacts a node after two silent seconds, where it waited for six. The same three tries then had none. This only narrows the case below, and no promise rests on it. It delays a restart of the whole
 cluster by up to three seconds. A founder's first start does not wait.

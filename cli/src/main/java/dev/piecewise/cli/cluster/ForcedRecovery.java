@@ -65,8 +65,11 @@ final class ForcedRecovery {
   /** The latest epoch that any node showed in the round before. */
   private long epochSeen = Long.MAX_VALUE;
 
-  /** Until the directory has been told of the loss, which it must be even if no node is lost. */
-  private boolean directoryForced;
+  /**
+   * The directory is told of the loss even if no node is lost, and even if this run has not forced
+   * it, since an interrupted run may have.
+   */
+  private boolean lossDeclared;
 
   /** The survivors are the nodes that answered the survey. */
   ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
@@ -106,10 +109,10 @@ final class ForcedRecovery {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
     }
-    if (directoryForced || !newest.removed().containsAll(lost)) {
+    if (!lossDeclared || !newest.removed().containsAll(lost)) {
       var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
       Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
-      directoryForced = false;
+      lossDeclared = true;
       return Optional.of("the lost nodes to be removed");
     }
     recoverShards(leaderless);
@@ -143,7 +146,7 @@ final class ForcedRecovery {
     if (!lost.containsAll(directory.group().hosts())) {
       if (isDue(directory)) {
         force(directory);
-        directoryForced = true;
+        lossDeclared = false;
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =

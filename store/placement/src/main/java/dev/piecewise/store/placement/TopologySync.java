@@ -12,13 +12,15 @@ import java.util.stream.Stream;
  * node which may hold replicas. The directory cannot do this for its own replicas.
  *
  * <p>One node may stay silent. Former replicas can form a quorum only if their group has since
- * gained two other nodes, not counting one whose disk is damaged, and one of those two answers.
+ * gained two other nodes, not counting one whose disk is damaged, and one of those two answers. A
+ * sole member is the exception, since one new node is enough to replace it. Its host waits for all.
  *
  * <p>That holds only for the nodes that it knows of. So it also waits a little, for a directory
  * that has moved to newer nodes to get in touch.
  */
 final class TopologySync {
   private final Chart seed;
+  private final int self;
 
   /** Those whose topology this start has seen, and those that an operator has declared lost. */
   private final TreeSet<Integer> done = new TreeSet<>();
@@ -32,6 +34,7 @@ final class TopologySync {
   TopologySync(Chart seed, int self, int leastTicks) {
     ticksLeft = leastTicks;
     this.seed = seed;
+    this.self = self;
     done.add(self);
   }
 
@@ -61,7 +64,13 @@ final class TopologySync {
   }
 
   boolean isComplete(Chart chart) {
-    return ticksLeft == 0 && !chart.equals(Chart.NONE) && awaited(chart).size() <= 1;
+    int mayBeSilent = isASoleMember(chart) ? 0 : 1;
+    return ticksLeft == 0 && !chart.equals(Chart.NONE) && awaited(chart).size() <= mayBeSilent;
+  }
+
+  private boolean isASoleMember(Chart chart) {
+    return chart.groups().stream()
+        .anyMatch(group -> chart.remaining(group.members()).equals(List.of(self)));
   }
 
   List<Integer> awaited(Chart chart) {

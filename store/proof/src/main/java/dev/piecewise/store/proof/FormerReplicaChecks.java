@@ -40,31 +40,32 @@ final class FormerReplicaChecks {
   private FormerReplicaChecks() {}
 
   static List<Check> all() {
-    return List.of(afterAMove(), afterGrowth());
+    return List.of(
+        afterAMove(),
+        afterGrowth("store.former-sole-member", FORMER, "three"),
+        afterGrowth("store.former-sole-member.pair", List.of(0, 1), "two"));
   }
 
   /** One old disk is enough if it names its own node as the only member. */
-  private static Check afterGrowth() {
-    var sites = new Sites(Sites.of(3, List.of(0), List.of(List.of(0))).founding(), 3, 0);
-    Predicate<View> hasGrown = view -> hasSettled(FORMER, List.of(1, 2), view);
-    return Check.named("store.former-sole-member")
+  private static Check afterGrowth(String name, List<Integer> members, String count) {
+    int size = members.size();
+    String grown = "both groups have " + count + " members";
+    var sites = new Sites(Sites.of(size, List.of(0), List.of(List.of(0))).founding(), size, 0);
+    Predicate<View> hasGrown = view -> hasSettled(members, members.subList(1, size), view);
+    return Check.named(name)
         .of(Resharded.store(sites, Sites.CALM))
         .within(
             Placements.anyOperator(sites.nodes(), List.of(), 0)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0))
-        .damageOnlyWhen("both groups have three members", hasGrown)
+        .damageOnlyWhen(grown, hasGrown)
         .invariant(
             "a restored replica never elects itself alone",
             view -> elected(view).noneMatch(it -> it.members().everyone().size() == 1))
         .reachesMark("old disk of a sole member")
         .search(
             Search.deep(BOUNDS.crashes(1).damagedDisks(1), 300, 300)
-                .from(
-                    "both groups have three members",
-                    hasGrown,
-                    Search.deep(BOUNDS, 200, 4_000),
-                    2));
+                .from(grown, hasGrown, Search.deep(BOUNDS, 200, 4_000), 2));
   }
 
   private static Check afterAMove() {

@@ -99,11 +99,11 @@ class DeterminismTest {
     DescribedPredicate<JavaClass> handlerOnly =
         JavaClass.Predicates.assignableTo(Context.class)
             .or(JavaClass.Predicates.assignableTo(Disk.class));
-    // A context may wrap another. A field that kept the wrapper would still break this rule.
+    // This one context wraps another. A field that kept the wrapper would still break this rule.
     noFields()
         .that()
         .areDeclaredInClassesThat()
-        .areNotAssignableTo(Context.class)
+        .doNotHaveSimpleName("Readdressed")
         .should()
         .haveRawType(handlerOnly)
         .check(MACHINE_CODE);

@@ -19,8 +19,12 @@ import java.util.List;
 final class ForcedRestart {
   static final Bytes TARGET = Bytes.of("forced restart");
 
-  /** More terms or entries than any disk can be ahead by: thirty years at a thousand a second. */
-  private static final long GAP = 1L << 40;
+  /**
+   * More terms or entries than a disk is likely to be ahead by: twelve days at a thousand a second.
+   * The operator's command adds a far wider margin from its clock. This must stay small beside
+   * that, or a series of recoveries would run ahead of the clock that orders them.
+   */
+  private static final long GAP = 1L << 30;
 
   private final Standing self;
   private final StoredLog log;
