@@ -187,3 +187,25 @@ and two were violations of progress, which had not been tried before (`window-is
 ### Repeated after the last change
 
 At e72caaa, `audit --time 200s --churn` ran once, on the fresh seed 21213 and 4 + 1 nodes: 27 faults of all 26 kinds in 213 s, 41 splits and moves behind them, 421,791 operations. **It passed**, and so did 16 real power losses on that commit.
+
+## A fourth look, before the commit path is rewritten
+
+An independent review checked 7d67669 with a client and checker of its own, which are not part of the suite. **It found no violation.**
+
+Each write carries a unique mark (a token in a list, a bit in a sum, or a key that is written or deleted once), so a read names the writes before it. The checker looks for a cycle among those
+dependencies, real time, and the order of each connection. For that order it uses the interface's rule, which is weaker than that of [wire.md](../docs/wire.md#order): a pipelined `TXN` may pass
+earlier reads and `TXN`s, and a read may pass those that share no key with it. It also checks atomicity, refusals, money, `ADDMIN` floors, declines, null `EXEC`s, ids that are resent or contested, and that `-EXPIRED` is neither early nor reversed.
+
+| Run | Faults | Work | Result |
+|---|---|---|---|
+| Four runs of about 200 s, on six nodes and 8 busy cores | 51: kills of one node and of all, pauses, cuts, an empty or old disk while one replica lags and the third is paused, three former replicas on old disks and cut off together, splits and moves with and without a kill, drain, remove and join | 1,362,740 requests in pipelines of up to 200; 159,621 committed `TXN`s; 34,697 sent through several nodes | pass |
+| `audit`, seed 60616 | One each of `stale-together`, `stale-in-turn`, `foreign-folder`, `hung-disk`, `join`, `drain`, `remove` and `kill-all` | 323,953 operations | pass |
+
+**Can it fail?** It judged 20 hand-made histories rightly, five of them legal, and caught six doctored replies in a real record. On a real cluster it **missed** `deposed-leader-answers-reads` three times, under cuts and pauses with load.
+It caught the bug once the leader was idle, then paused and cut off, and resumed with reads of newer writes waiting in its sockets. That agrees with [the guess](audit.md) that a read waits behind a leader's unacknowledged writes. Only the last of the four runs had this fault.
+
+**Traces.** `silence-counts-as-no`, `deposed-leader-answers-reads` and `new-leader-drops-its-part` were each found, and replayed in two fresh JVMs with the same output and exit code 1. Without the bug each replay exited with 0.
+`repeated-vote-stays-untold` was not found by the whole plan in 40 s on two threads.
+
+**Not covered:** power loss, wrong clocks, the end of retention, `recover`, two processes with one id, automatic repair, overload, large values, `SCAN`, RESP3, and the place of `TXN.STATUS` in a pipeline's order. Only four replies were `-INDOUBT`, so nearly all
+unknown outcomes came from broken connections and the client's timeouts. Floors and declines are held to bounds from overlapping requests. The audit's `stale-*-cut-off` faults were not run.
