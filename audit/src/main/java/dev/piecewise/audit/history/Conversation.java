@@ -14,6 +14,7 @@ import java.util.List;
 /** Follows one connection through MULTI and WATCH, and turns its exchanges into transactions. */
 final class Conversation {
   private final List<Transaction> transactions;
+  private final ConnectionOrder order;
   private final Findings findings;
   private final List<Exchange> watches = new ArrayList<>();
 
@@ -28,7 +29,8 @@ final class Conversation {
   /** Null outside a MULTI. */
   private List<Exchange> queued;
 
-  Conversation(List<Transaction> transactions, Findings findings) {
+  Conversation(List<Transaction> transactions, ConnectionOrder order, Findings findings) {
+    this.order = order;
     this.transactions = transactions;
     this.findings = findings;
   }
@@ -88,7 +90,6 @@ final class Conversation {
               Fate.HAPPENED,
               watches.getFirst().sentNanos(),
               exec.answeredNanos(),
-              Transaction.UNORDERED,
               List.of(new Touched(watchedKeys())),
               List.copyOf(evidence)));
     } else if (fate == Fate.HAPPENED) {
@@ -147,8 +148,12 @@ final class Conversation {
 
   private void add(Fate fate, Exchange last, List<Step> steps, List<Exchange> shown) {
     long latestNanos = fate == Fate.UNKNOWN ? Exchange.NEVER : last.answeredNanos();
-    transactions.add(
-        new Transaction(fate, last.sentNanos(), latestNanos, last.connection(), steps, shown));
+    var transaction = new Transaction(fate, last.sentNanos(), latestNanos, steps, shown);
+    transactions.add(transaction);
+    order.notBefore(last, transaction);
+    if (fate == Fate.HAPPENED) {
+      order.doneBy(last, transaction);
+    }
   }
 
   private List<String> watchedKeys() {

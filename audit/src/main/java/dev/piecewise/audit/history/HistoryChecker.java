@@ -19,6 +19,7 @@ public final class HistoryChecker {
   public static List<Violation> check(List<Exchange> history) {
     var findings = new Findings();
     var slates = new Slates(findings);
+    var order = new ConnectionOrder(history);
     var transactions = new ArrayList<Transaction>();
     Map<Integer, Conversation> conversations = new HashMap<>();
     Map<String, List<Exchange>> byId = new LinkedHashMap<>();
@@ -29,12 +30,13 @@ public final class HistoryChecker {
         slates.add(exchange);
       } else {
         conversations
-            .computeIfAbsent(exchange.connection(), _ -> new Conversation(transactions, findings))
+            .computeIfAbsent(
+                exchange.connection(), _ -> new Conversation(transactions, order, findings))
             .next(exchange);
       }
     }
-    byId.values().forEach(story -> transactions.addAll(new IdStory(story, findings).judge()));
-    new Lists(findings).check(transactions);
+    byId.values().forEach(story -> transactions.addAll(new IdStory(story, findings).judge(order)));
+    new Lists(findings).check(transactions, order);
     new Money(findings).check(transactions);
     slates.check();
     return findings.all();

@@ -33,7 +33,7 @@ final class IdStory {
   private final Exchange decision;
 
   /** What an op does, and what it claims by being false: null if it cannot be. */
-  private record Op(Step step, Step excuse) {}
+  private record Op(String key, Step step, Step excuse) {}
 
   IdStory(List<Exchange> exchanges, Findings findings) {
     this.exchanges = exchanges.stream().sorted(comparingLong(Exchange::sentNanos)).toList();
@@ -47,14 +47,13 @@ final class IdStory {
   }
 
   /** Checks the replies against each other, and returns what they say happened. */
-  List<Transaction> judge() {
+  List<Transaction> judge(ConnectionOrder order) {
     exchanges.forEach(this::judge);
-    long firstChanceNanos =
+    List<Exchange> chances =
         exchanges.stream()
             .filter(each -> isOriginal(each) && !each.says("TRYAGAIN") && !isUntimely(each))
-            .mapToLong(Exchange::sentNanos)
-            .min()
-            .orElse(Exchange.NEVER);
+            .toList();
+    long firstChanceNanos = chances.isEmpty() ? Exchange.NEVER : chances.getFirst().sentNanos();
     if (decision != null && decision.answeredNanos() < firstChanceNanos) {
       findings.add(REFUSED_WRITE, "an id has an outcome, but no request was accepted", exchanges);
       return List.of();
@@ -65,16 +64,32 @@ final class IdStory {
     List<Op> ops = ops(original);
     List<Step> steps = ops.stream().map(Op::step).toList();
     if (decision != null && decision.says("DECLINED")) {
-      return List.of(
-          transaction(Fate.REFUSED, firstChanceNanos, steps),
-          transaction(Fate.HAPPENED, firstChanceNanos, excuse(ops)));
+      Transaction decline = transaction(Fate.HAPPENED, firstChanceNanos, excuse(ops));
+      place(decline, chances, order);
+      return List.of(transaction(Fate.REFUSED, firstChanceNanos, steps), decline);
     }
     if (firstChanceNanos == Exchange.NEVER
         || (decision == null && exchanges.stream().anyMatch(this::expiresOriginal))) {
       return List.of(transaction(Fate.REFUSED, original.sentNanos(), steps));
     }
     Fate fate = decision == null ? Fate.UNKNOWN : Fate.HAPPENED;
-    return List.of(transaction(fate, Math.max(firstChanceNanos, lastUnknownNanos()), steps));
+    List<Exchange> unknowns = unknowns();
+    long lastUnknownNanos = unknowns.isEmpty() ? 0 : unknowns.getLast().sentNanos();
+    Transaction commit = transaction(fate, Math.max(firstChanceNanos, lastUnknownNanos), steps);
+    place(commit, chances, order);
+    unknowns.forEach(question -> order.notBefore(question, commit));
+    return List.of(commit);
+  }
+
+  /**
+   * Every reply with the outcome comes after it. It comes after its first request only if no other
+   * copy, which might have been quicker, was sent before that one was answered.
+   */
+  private void place(Transaction outcome, List<Exchange> chances, ConnectionOrder order) {
+    exchanges.stream().filter(IdStory::hasOutcome).forEach(each -> order.doneBy(each, outcome));
+    if (chances.size() == 1 || chances.get(1).sentNanos() > chances.getFirst().answeredNanos()) {
+      order.notBefore(chances.getFirst(), outcome);
+    }
   }
 
   private void judge(Exchange exchange) {
@@ -103,12 +118,10 @@ final class IdStory {
   }
 
   /** A commit comes after the asking of any question that found nothing on record. */
-  private long lastUnknownNanos() {
+  private List<Exchange> unknowns() {
     return exchanges.stream()
         .filter(each -> each.says("UNKNOWN") && each.sentNanos() < decidedNanos())
-        .mapToLong(Exchange::sentNanos)
-        .max()
-        .orElse(0);
+        .toList();
   }
 
   private List<Step> excuse(List<Op> ops) {
@@ -123,8 +136,7 @@ final class IdStory {
   }
 
   private Transaction transaction(Fate fate, long earliestNanos, List<Step> steps) {
-    return new Transaction(
-        fate, earliestNanos, decidedNanos(), Transaction.UNORDERED, steps, exchanges);
+    return new Transaction(fate, earliestNanos, decidedNanos(), steps, exchanges);
   }
 
   private long decidedNanos() {
@@ -138,6 +150,11 @@ final class IdStory {
   /** Such a reply is final: no copy of the request has taken effect, and none will. */
   private boolean expiresOriginal(Exchange exchange) {
     return isOriginal(exchange) && isUntimely(exchange) && exchange.says("EXPIRED");
+  }
+
+  /** The keys of a TXN. A TXN.STATUS has none, since an id is not a key. */
+  static List<String> keysOf(Exchange exchange) {
+    return ops(exchange).stream().map(Op::key).toList();
   }
 
   private static boolean isRequest(Exchange exchange) {
@@ -165,16 +182,16 @@ final class IdStory {
       String key = words.next();
       ops.add(
           switch (name) {
-            case "SET" -> new Op(Append.bySetting(key, words.next()), null);
-            case "ADD" -> new Op(new Add(key, Long.parseLong(words.next())), null);
+            case "SET" -> new Op(key, Append.bySetting(key, words.next()), null);
+            case "ADD" -> new Op(key, new Add(key, Long.parseLong(words.next())), null);
             case "ADDMIN" -> {
               long delta = Long.parseLong(words.next());
               long floor = Long.parseLong(words.next());
-              yield new Op(new Add(key, delta), new Below(key, floor - delta));
+              yield new Op(key, new Add(key, delta), new Below(key, floor - delta));
             }
             case "IFEQ", "IFABSENT" -> {
               String value = name.equals("IFEQ") ? words.next() : "";
-              yield new Op(new Read(key, value), new Outgrew(key, value));
+              yield new Op(key, new Read(key, value), new Outgrew(key, value));
             }
             default -> throw new IllegalArgumentException("cannot judge " + request);
           });

@@ -7,6 +7,7 @@ import dev.piecewise.audit.history.Recorder.Connection;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -24,7 +25,7 @@ final class ListClient implements Habit {
 
   @Override
   public void act(Connection connection) throws IOException {
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(16)) {
       case 0, 1 -> connection.call(append());
       case 2 -> connection.call(command("MGET", hotLists(6)));
       case 3 -> connection.call(List.of("GET", names.anyList(random)));
@@ -33,6 +34,10 @@ final class ListClient implements Habit {
       case 8 -> extendIfUntouched(connection, hotLists(3));
       case 9 -> extendIfUntouched(connection, List.of(names.newQuietList(), names.newQuietList()));
       case 10 -> extendIfEqual(connection, hotLists(3));
+      case 11 -> connection.pipeline(readsOf(hotLists(3)));
+      case 12 -> extendAmidReads(connection, hotLists(2));
+      case 13 -> extendAmidReads(connection, List.of(names.newQuietList()));
+      case 14 -> extendBesideAppend(connection, hotLists(2));
       default -> connection.pipeline(multi(List.of(append(), failing(), append())));
     }
   }
@@ -63,9 +68,46 @@ final class ListClient implements Habit {
 
   private void extendIfEqual(Connection connection, List<String> keys) throws IOException {
     List<String> values = read(connection, keys);
+    if (!values.isEmpty()) {
+      connection.call(extension(keys, values));
+    }
+  }
+
+  /** Pipelines a TXN, reads and perhaps a plain write, all of the same lists, in any order. */
+  private void extendAmidReads(Connection connection, List<String> keys) throws IOException {
+    List<String> values = read(connection, keys);
     if (values.isEmpty()) {
       return;
     }
+    var commands = new ArrayList<>(readsOf(keys));
+    commands.add(extension(keys, values));
+    if (random.nextBoolean()) {
+      commands.add(List.of("APPEND", anyOf(keys), names.newElement()));
+    }
+    Collections.shuffle(commands, random);
+    connection.pipeline(commands);
+  }
+
+  /** Pipelines a TXN and a plain write of any list, whose order only other clients can see. */
+  private void extendBesideAppend(Connection connection, List<String> keys) throws IOException {
+    List<String> values = read(connection, keys);
+    if (!values.isEmpty()) {
+      List<List<String>> both = List.of(extension(keys, values), append());
+      connection.pipeline(random.nextBoolean() ? both : both.reversed());
+    }
+  }
+
+  private List<List<String>> readsOf(List<String> keys) {
+    return several(
+        6, () -> random.nextInt(3) == 0 ? command("MGET", keys) : List.of("GET", anyOf(keys)));
+  }
+
+  private String anyOf(List<String> keys) {
+    return keys.get(random.nextInt(keys.size()));
+  }
+
+  /** A TXN that extends the first list and some others, if all still have these values. */
+  private List<String> extension(List<String> keys, List<String> values) {
     var words = new ArrayList<>(List.of("TXN", names.newId()));
     for (int at = 0; at < keys.size(); at++) {
       String key = keys.get(at);
@@ -75,7 +117,7 @@ final class ListClient implements Habit {
         words.addAll(List.of("SET", key, value + names.newElement()));
       }
     }
-    connection.call(words);
+    return words;
   }
 
   /** The values, or none if the read failed. */

@@ -101,8 +101,9 @@ final class ListStory {
     }
   }
 
-  /** Whether it can have been written between two times, once it had this length. */
-  boolean mayHaveGrown(int length, long fromNanos, long toNanos, Precedence order) {
+  /** Whether it can have been written between a time and a transaction, once it had this length. */
+  boolean mayHaveGrown(int length, long fromNanos, Transaction until, Precedence order) {
+    long toNanos = until.latestNanos();
     var candidates = new ArrayList<>(writers.tailMap(length, false).values());
     candidates.addAll(happenedUnseen(order));
     if (sightings.stream().noneMatch(each -> isReadAfter(each.by(), toNanos))) {
@@ -113,7 +114,8 @@ final class ListStory {
           .forEach(candidates::add);
     }
     return candidates.stream()
-        .anyMatch(by -> by.earliestNanos() <= toNanos && by.latestNanos() >= fromNanos);
+        .filter(by -> by.earliestNanos() <= toNanos && by.latestNanos() >= fromNanos)
+        .anyMatch(by -> !order.requires(until, by));
   }
 
   private static boolean isReadAfter(Transaction reader, long nanos) {

@@ -23,11 +23,11 @@ final class Lists {
     this.findings = findings;
   }
 
-  void check(List<Transaction> transactions) {
+  void check(List<Transaction> transactions, ConnectionOrder connections) {
     transactions.forEach(this::gather);
     stories.values().forEach(story -> story.settle(order, findings));
     stories.values().forEach(story -> story.constrain(order, findings));
-    order.requireConnectionOrder(transactions);
+    connections.constrain(order);
     order.requireRealTime();
     order.findCycle(findings);
     for (Transaction each : transactions) {
@@ -76,10 +76,9 @@ final class Lists {
   private boolean isJustified(Step step, Transaction by) {
     return switch (step) {
       case Outgrew(String key, String value) ->
-          story(key).mayHaveGrown(value.length(), 0, by.latestNanos(), order);
+          story(key).mayHaveGrown(value.length(), 0, by, order);
       case Touched(var keys) ->
-          keys.stream()
-              .anyMatch(k -> story(k).mayHaveGrown(0, by.earliestNanos(), by.latestNanos(), order));
+          keys.stream().anyMatch(k -> story(k).mayHaveGrown(0, by.earliestNanos(), by, order));
       default -> true;
     };
   }

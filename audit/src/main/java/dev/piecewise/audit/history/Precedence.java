@@ -3,14 +3,12 @@ package dev.piecewise.audit.history;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
-import dev.piecewise.audit.history.Transaction.Fate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -52,20 +50,11 @@ final class Precedence {
     link(vertexOf.get(first), vertexOf.get(second), reason, key);
   }
 
-  /** Given all transactions, those of each connection in the order sent. */
-  void requireConnectionOrder(List<Transaction> transactions) {
-    Map<Integer, Transaction> lastAnswered = new HashMap<>();
-    for (Transaction each : transactions) {
-      if (each.connection() != Transaction.UNORDERED && includes(each)) {
-        Transaction before = lastAnswered.get(each.connection());
-        if (before != null) {
-          require(before, each, "was sent before the next on one connection", "");
-        }
-        if (each.fate() == Fate.HAPPENED) {
-          lastAnswered.put(each.connection(), each);
-        }
-      }
-    }
+  /** Whether that was required directly, and not by way of a third. */
+  boolean requires(Transaction first, Transaction second) {
+    return includes(second)
+        && vertexOf.get(second).incoming.stream()
+            .anyMatch(edge -> edge.from().equals(vertexOf.get(first)));
   }
 
   void requireRealTime() {

@@ -2,20 +2,9 @@ package dev.piecewise.audit.history;
 
 import java.util.List;
 
-/**
- * Steps that must have taken effect together at one moment between two times, or not at all.
- *
- * @param connection whose order it must keep, or {@link #UNORDERED}
- */
+/** Steps that must have taken effect together at one moment between two times, or not at all. */
 record Transaction(
-    Fate fate,
-    long earliestNanos,
-    long latestNanos,
-    int connection,
-    List<Step> steps,
-    List<Exchange> evidence) {
-  static final int UNORDERED = -1;
-
+    Fate fate, long earliestNanos, long latestNanos, List<Step> steps, List<Exchange> evidence) {
   enum Fate {
     HAPPENED,
     REFUSED,
