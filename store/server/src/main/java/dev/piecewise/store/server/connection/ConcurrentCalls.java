@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.connection;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
@@ -110,7 +111,7 @@ final class ConcurrentCalls {
   }
 
   /** Takes an answer, and passes on every reply that it was holding up. */
-  void finish(long tag, Answer answer) {
+  void finish(long tag, Answer answer, Context context) {
     Pending asked = byTag.get(tag);
     Require.ofSender(
         asked != null
@@ -120,7 +121,7 @@ final class ConcurrentCalls {
     if (asked.call instanceof Call.Concurrent) {
       settle(asked, Answers.ofTransaction(answer));
     } else {
-      finishRead(asked, answer);
+      finishRead(asked, answer, context);
     }
     if (first == next) {
       // Starting over makes idle connections alike, whatever they did before.
@@ -129,14 +130,18 @@ final class ConcurrentCalls {
     }
   }
 
-  private void finishRead(Pending asked, Answer answer) {
+  private void finishRead(Pending asked, Answer answer, Context context) {
     List<Pending> sharers = asked.sharers;
     asked.sharers = List.of();
     openReads--;
     for (Pending read : sharers) {
       if (!outbox.hasRoom() || (heldBytes >= settings.replyBytes() && read.tag != first)) {
+        context.mark(outbox.hasRoom() ? "dropped an early answer" : "dropped an answer for room");
         candidates.add(read.tag);
         return;
+      }
+      if (read.tag != asked.tag) {
+        context.mark("shared an answer");
       }
       candidates.remove(read.tag);
       Reply reply = replyTo((Call.Data) read.call, answer);

@@ -65,7 +65,7 @@ public final class Connection implements Machine<Object> {
       }
       case Line.Room _ -> outbox.gotRoom();
       case Store.Reply(long tag, Answer answer) when tag != JOB_TAG ->
-          concurrent.finish(tag, answer);
+          concurrent.finish(tag, answer, context);
       case Store.Reply(_, Answer answer) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
@@ -89,7 +89,8 @@ public final class Connection implements Machine<Object> {
         begin(waiting.removeFirst(), context);
       }
     }
-    while (outbox.hasRoom() && concurrent.nextRead() instanceof ConcurrentCalls.Request read) {
+    ConcurrentCalls.Request read;
+    while (outbox.hasRoom() && (read = concurrent.nextRead()) != null) {
       ask(read.tag(), read.command(), true, context);
     }
     outbox.flush(context);

@@ -20,7 +20,8 @@ public final class Line {
 
   /**
    * @param patient whether the client seems to prefer waiting to a refusal of its TXN calls. All
-   *     other calls are patient, since a connection has only a few of them open
+   *     other calls are patient, since a connection has at most {@link
+   *     ConnectionSettings#concurrentReads} of them open
    */
   public record Calls(List<Call> calls, boolean patient) implements Input {}
 

@@ -85,6 +85,36 @@ public final class ConnectionChecks implements Suite {
               "SET a 7; TXN t ADD a 1; SET a 9; GET a"),
           Habits.of(1, 1, "INCR a", "MSET a 5 b 5"));
 
+  /** A plain write beside calls on another key, whose order only a second client can see. */
+  private static final List<Habits> BARRIERS =
+      List.of(
+          Habits.of(
+              1,
+              1,
+              "SET a 7; GET b",
+              "GET b; SET a 7",
+              "SET a 7; TXN t ADD b 1",
+              "TXN t ADD b 1; SET a 7",
+              "GET b; WATCH a; GET a"),
+          Habits.of(2, 1, "GET a", "GET b", "SET a 5", "SET b 5"));
+
+  /** A reply of three values fills the room of {@link #TINY}, so other answers are dropped. */
+  private static final List<Habits> LARGE_REPLIES =
+      List.of(
+          Habits.of(
+              1,
+              1,
+              "MGET a a a; GET b; GET b",
+              "MGET a b a; MGET a b a; GET a",
+              "MGET a a a; GET b; SET b 7",
+              "TXN.STATUS t; MGET a a a; GET b; TXN t ADD b 1; GET b",
+              "TXN t ADD b 1; MGET a a a; MGET a a a"),
+          Habits.of(1, 1, "INCR a", "MSET a 5 b 5"));
+
+  private static final String[] SHARED_AND_DROPPED = {
+    "shared an answer", "dropped an early answer", "dropped an answer for room"
+  };
+
   private static final String[] EVERYTHING = {
     "SET a x; INCR a; GET b",
     "INCR b; INCR a",
@@ -141,6 +171,8 @@ public final class ConnectionChecks implements Suite {
     Search small = Search.exhaustive(SMALL);
     return List.of(
         pacing("connection.paced.any", ANY_CALL, small),
+        pacing("connection.paced.large-replies", LARGE_REPLIES, small)
+            .reachesMark(SHARED_AND_DROPPED),
         pacing("connection.paced.deep", MIXED, Search.deep(LARGE, 20_000, 300))
             .reaches("three crashes", view -> view.crashes() >= 3),
         refinement("pipelines", PIPELINES, small)
@@ -162,7 +194,9 @@ public final class ConnectionChecks implements Suite {
         refinement("txn", TRANSACTIONS, small)
             .reachesMark("reply COMMITTED", "reply DECLINED 0", "reply IDREUSED", "reply UNKNOWN"),
         refinement("overlap", OVERLAPS, small)
-            .reachesMark("reply COMMITTED", "reply INDOUBT", "asked for room"),
+            .reachesMark("reply COMMITTED", "reply INDOUBT", "asked for room", "shared an answer"),
+        refinement("barriers", BARRIERS, small).reachesMark("reply COMMITTED", "reply INDOUBT"),
+        refinement("large-replies", LARGE_REPLIES, small).reachesMark(SHARED_AND_DROPPED),
         refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
             .reaches("a crash", view -> view.crashes() == 1),
         refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))
@@ -172,9 +206,13 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("reply touched", "went on after a decline", "reply INDOUBT"),
         refinement("deep.crashes", BRIEF, Search.deep(LARGE.mishaps(0), 100, 80))
             .reaches("three crashes", view -> view.crashes() >= 3),
-        progress("connection.answers.any", ANY_CALL, small),
-        progress("connection.answers.msetnx", GUESSES, small),
+        progress("connection.answers.any", ANY_CALL, small).reachesMark("went on after a decline"),
+        progress("connection.answers.msetnx", GUESSES, small)
+            .reachesMark("went on after a decline"),
+        progress("connection.answers.large-replies", LARGE_REPLIES, small)
+            .reachesMark(SHARED_AND_DROPPED),
         progress("connection.answers.deep", MIXED, Search.deep(LARGE, 5_000, 300))
+            .reachesMark("went on after a decline")
             .reaches("three crashes", view -> view.crashes() >= 3));
   }
 
@@ -207,7 +245,7 @@ public final class ConnectionChecks implements Suite {
     return Check.named(name)
         .of(onTheStoreModel().and(ConnectionPieces.anyClients(COORDINATORS, habits)))
         .faults(FAULTS)
-        .reachesMark("asked for room", "went on after a decline")
+        .reachesMark("asked for room")
         .patience(10_000)
         .finishes(
             "every call is answered",
