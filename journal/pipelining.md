@@ -53,3 +53,30 @@ at once. The other two never collapsed, but their reads fell seconds behind. A s
   in doubt cannot: all its commands are answered `-INDOUBT`, and its keys on healthy shards stay locked until it is decided.
 - Only the first command's failure is true as it stands. A later one failed in a state that the commands before it would have
   made, so it runs again after them.
+
+## A review of overlapping reads
+
+Reads and `TXN`s of one pipeline now overlap, with [the exceptions to the order](../docs/wire.md) that this needs. An independent review
+found no broken order and no hang in the code, and no place where the model allows more than those exceptions. It found these gaps:
+
+- No check demanded that an answer be shared, or dropped and asked for again. The three `large-replies` checks now must reach
+  the sharing and both reasons for a drop. `connection.refines.barriers` adds a plain write beside calls on another key.
+- The audit had never held a `TXN` to its connection's order, nor pipelined one with anything but other `TXN`s. It does both now.
+- A connection keeps about 2 MiB of replies and one more reply. But a client that turns from small values to large ones has up to
+  256 reads open, whose answers are fetched before they are dropped. That is bounded, and can be 256 MiB for `GET`s.
+
+One bug was planted against each order that remains, in `bugs/connection`. Each was searched for with one seed on four threads.
+
+| Bug | Found by | Seconds |
+|---|---|---|
+| `read-passes-txn-on-its-key` | `refines.overlap` | 3.5 |
+| `read-passes-read-of-its-key` | `refines.txn` | 5.5 |
+| `shared-answer-passes-txn` | `refines.large-replies` | 4.1 |
+| `read-passes-plain-write` | `paced.deep`; without the monitor, `refines.barriers` | 3.2; 11.1 |
+| `txn-passes-plain-write` | `paced.deep`; without the monitor, `refines.overlap` | 2.4; 4.1 |
+| `plain-write-passes-read` | `paced.deep`; without the monitor, `refines.barriers` | 3.4; 6.4 |
+| `plain-write-passes-txn` | `paced.deep`; without the monitor, `refines.barriers` | 3.2; 6.9 |
+| `replies-in-order-of-answers` | `refines.overlap` | 2.3 |
+
+The audit, in 12 s without faults, found six of the eight at first. It missed the two between a `TXN` and a plain write, which show only across
+keys and to another client. With a pipeline added for that, it found both, though `txn-passes-plain-write` in only one run of two.
