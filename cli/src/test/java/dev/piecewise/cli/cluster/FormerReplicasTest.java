@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -75,6 +76,38 @@ class FormerReplicasTest {
       assertNeverAnswers(cluster);
 
       cluster.start(2);
+      try (var client = cluster.connect(0)) {
+        assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+      }
+    }
+  }
+
+  @Test
+  void aFormerSoleMemberWaitsForTheOneNodeThatHasJoinedIt() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance")) {
+      cluster.run("drain", 3).succeeds();
+      cluster.awaitHealthy();
+      List.of(1, 2).forEach(cluster::kill);
+      cluster.run("recover", "--lost", "1,2", "--accept-data-loss").succeeds();
+      set(cluster, 0, "old");
+      cluster.kill(0);
+      DurabilityTest.copy(cluster.data(0), backups.resolve("node-0"));
+      cluster.start(0);
+      cluster.run("drain", 3, "--undo").succeeds();
+      cluster.await(
+          "both groups have grown",
+          it ->
+              it.heldBy(3) == 1
+                  && it.directoryReplicas().size() == 2
+                  && it.count(Health.MOVING) == 0);
+      set(cluster, 0, "new");
+      List.of(0, 3).forEach(cluster::kill);
+      Folders.erase(cluster.data(0));
+      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      cluster.start(0);
+      assertNeverAnswers(cluster);
+
+      cluster.start(3);
       try (var client = cluster.connect(0)) {
         assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
       }

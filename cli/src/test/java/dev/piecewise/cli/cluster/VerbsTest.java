@@ -31,7 +31,8 @@ class VerbsTest {
               "directory_leader",
               "directory_replicas",
               "directory_state",
-              "in_doubt");
+              "in_doubt",
+              "orphaned");
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()

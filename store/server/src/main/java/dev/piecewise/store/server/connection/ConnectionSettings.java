@@ -30,5 +30,5 @@ public record ConnectionSettings(
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
       new ConnectionSettings(
-          256, 1 << 20, 8, 16, Duration.ofMillis(30), 8_192, 128, 256, 1 << 20, 16);
+          256, 1 << 20, 8, 16, Duration.ofMillis(30), 8_192, 128, 128, 1 << 20, 16);
 }
