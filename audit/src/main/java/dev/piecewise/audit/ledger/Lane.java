@@ -53,6 +53,7 @@ final class Lane implements Pipeline.Listener<Try> {
   private int open;
 
   Lane(
+      int index,
       Cluster cluster,
       Script script,
       Traffic traffic,
@@ -65,7 +66,7 @@ final class Lane implements Pipeline.Listener<Try> {
     this.waits = waits;
     this.random = random;
     this.traffic = traffic;
-    this.routes = new Routes(cluster.nodes(), traffic, this);
+    this.routes = new Routes(index, cluster.nodes(), traffic, this);
   }
 
   /** Offers load from the start to the end, which may move, and waits for the last answers. */

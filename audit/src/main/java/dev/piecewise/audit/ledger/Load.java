@@ -38,7 +38,7 @@ public final class Load implements AutoCloseable {
     endNanos = measuredFromNanos + traffic.measured().toNanos();
     for (int index = 0; index < traffic.lanes(); index++) {
       var waits = new Waits(measuredFromNanos, onlooker);
-      var lane = new Lane(cluster, script, traffic, outcomes, waits, random.split());
+      var lane = new Lane(index, cluster, script, traffic, outcomes, waits, random.split());
       var task =
           new FutureTask<>(
               () -> {

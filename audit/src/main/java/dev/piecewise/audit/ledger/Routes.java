@@ -9,15 +9,15 @@ import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * One lane's connections to every node. Nodes take turns, except that one which has fallen silent
- * is passed over, as a real client would. Transfers are pipelined, since a connection runs them
- * side by side. It must run a read after all that came before, so each read takes an idle
- * connection from a pool, as independent clients would.
+ * One lane's share of the {@link Connections}. Nodes take turns, except that one which has fallen
+ * silent is passed over, as a real client would.
  */
 final class Routes implements Closeable {
   private static final int TRANSFERS_IN_A_PIPELINE = 256;
+  private static final int REQUESTS_IN_A_MULTIPLEXED_PIPELINE = 16_384;
   private static final int READERS_PER_CONNECTION = 4;
 
   /** How often every connection is seen to, for those that are broken or were full. */
@@ -31,29 +31,46 @@ final class Routes implements Closeable {
   /** Those that were given a command in this round. */
   private final List<Pipeline<Try>> loaded = new ArrayList<>();
 
+  private final boolean pooled;
   private long sweptNanos = System.nanoTime() - SWEEP_NANOS;
   private int turn;
 
-  Routes(List<InetSocketAddress> addresses, Traffic traffic, Pipeline.Listener<Try> listener)
+  Routes(
+      int lane, List<InetSocketAddress> addresses, Traffic traffic, Pipeline.Listener<Try> listener)
       throws IOException {
     this.listener = listener;
-    int connections = traffic.connections();
-    // Enough that reads do not queue here, unseen by the nodes, before they count as silent.
-    double readsInSilence = traffic.readsPerSecondForALane() * Lane.SILENCE_NANOS / 1e9;
-    int readers =
-        Math.max(READERS_PER_CONNECTION * connections, (int) (readsInSilence / addresses.size()));
-    for (InetSocketAddress address : addresses) {
-      var node = new Node(nodes.size());
-      for (int each = 0; each < connections; each++) {
-        node.forTransfers.add(new Pipeline<>(address, TRANSFERS_IN_A_PIPELINE, selector, node));
+    addresses.forEach(address -> nodes.add(new Node(nodes.size(), address)));
+    Connections connections = traffic.connections();
+    pooled = connections.use() == Connections.Use.POOLED;
+    if (pooled) {
+      // Enough that reads do not queue here, unseen by the nodes, before they count as silent.
+      double readsInSilence = traffic.readsPerSecondForALane() * Lane.SILENCE_NANOS / 1e9;
+      int readers =
+          Math.max(
+              READERS_PER_CONNECTION * connections.count(), (int) (readsInSilence / nodes.size()));
+      for (Node node : nodes) {
+        IntStream.range(0, connections.count())
+            .forEach(_ -> node.forTransfers.add(node.connect(TRANSFERS_IN_A_PIPELINE)));
+        IntStream.range(0, readers).forEach(_ -> node.forReads.add(node.connect(1)));
       }
-      for (int each = 0; each < readers; each++) {
-        node.forReads.add(new Pipeline<>(address, 1, selector, node));
-      }
-      nodes.add(node);
-      pipelines.addAll(node.forTransfers);
-      pipelines.addAll(node.forReads);
+      return;
     }
+    for (Node node : share(connections.count() - connections.forReads(), lane, traffic.lanes())) {
+      node.forTransfers.add(node.connect(REQUESTS_IN_A_MULTIPLEXED_PIPELINE));
+      if (connections.use() == Connections.Use.SHARED) {
+        node.forReads.add(node.forTransfers.getLast());
+      }
+    }
+    for (Node node : share(connections.forReads(), lane, traffic.lanes())) {
+      node.forReads.add(node.connect(REQUESTS_IN_A_MULTIPLEXED_PIPELINE));
+    }
+  }
+
+  /** The nodes that one lane connects to, of so many connections that are dealt out in turn. */
+  private List<Node> share(int connections, int lane, int lanes) {
+    return IntStream.range(connections * lane / lanes, connections * (lane + 1) / lanes)
+        .mapToObj(number -> nodes.get(number % nodes.size()))
+        .toList();
   }
 
   /** Sends to a node other than the last one tried, if it can. False if no node has room. */
@@ -89,15 +106,23 @@ final class Routes implements Closeable {
 
   private final class Node implements Pipeline.Listener<Try> {
     final int index;
+    final InetSocketAddress address;
     final List<Pipeline<Try>> forTransfers = new ArrayList<>();
     final List<Pipeline<Try>> forReads = new ArrayList<>();
     int owed;
+    int sent;
 
     /** Its last reply, or when it began to owe one if that is later. */
     long quietSinceNanos;
 
-    Node(int index) {
+    Node(int index, InetSocketAddress address) {
       this.index = index;
+      this.address = address;
+    }
+
+    Pipeline<Try> connect(int depth) {
+      pipelines.add(new Pipeline<>(address, depth, selector, this));
+      return pipelines.getLast();
     }
 
     boolean isPromising(Try attempt) {
@@ -108,11 +133,15 @@ final class Routes implements Closeable {
     boolean send(Try attempt) {
       Request request = attempt.request();
       Pipeline<Try> best = null;
-      for (Pipeline<Try> each : request.isRead() ? forReads : forTransfers) {
+      List<Pipeline<Try>> candidates = request.isRead() ? forReads : forTransfers;
+      // A client that multiplexes has one connection, and cannot pick another that is less busy.
+      int first = pooled ? 0 : ++sent;
+      for (int asked = 0; asked < candidates.size(); asked++) {
+        Pipeline<Try> each = candidates.get(Math.floorMod(first + asked, candidates.size()));
         if (each.hasRoomFor(request.command)
             && (best == null || each.outstanding() < best.outstanding())) {
           best = each;
-          if (best.outstanding() == 0) {
+          if (!pooled || best.outstanding() == 0) {
             break;
           }
         }

@@ -8,8 +8,6 @@ import java.time.Duration;
  * @param transfersPerSecond offered, not committed; reads come on top
  * @param warmUp audited like the rest, but left out of the figures
  * @param lanes threads that offer the load
- * @param connections from each lane to each node: this many for transfers, and at least four times
- *     as many for reads
  * @param habits how the clients differ from the benchmark's
  */
 public record Traffic(
@@ -17,23 +15,31 @@ public record Traffic(
     Duration warmUp,
     Duration measured,
     int lanes,
-    int connections,
+    Connections connections,
     Habits habits) {
   private static final double FIRST_SHARE = 0.02;
   private static final double RAMP_OF_WARM_UP = 0.8;
 
   public Traffic {
-    if (!(transfersPerSecond > 0) || !measured.isPositive() || lanes < 1 || connections < 1) {
-      throw new IllegalArgumentException("rate, time, lanes and connections must be above zero");
+    if (!(transfersPerSecond > 0) || !measured.isPositive() || lanes < 1) {
+      throw new IllegalArgumentException("rate, time and lanes must be above zero");
     }
     if (warmUp.isNegative()) {
       throw new IllegalArgumentException("the warm-up cannot be negative");
     }
+    lanes = Math.min(lanes, connections.mostLanes());
   }
 
+  /** With {@linkplain Connections#pooled pooled} connections. */
   public Traffic(
       double transfersPerSecond, Duration warmUp, Duration measured, int lanes, int connections) {
-    this(transfersPerSecond, warmUp, measured, lanes, connections, Habits.STANDARD);
+    this(
+        transfersPerSecond,
+        warmUp,
+        measured,
+        lanes,
+        Connections.pooled(connections),
+        Habits.STANDARD);
   }
 
   /** Transfers and reads, for one lane. */

@@ -1,5 +1,6 @@
 package dev.piecewise.cli.bench;
 
+import dev.piecewise.audit.ledger.Connections;
 import dev.piecewise.audit.ledger.Habits;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Skew;
@@ -98,9 +99,16 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       paramLabel = "N",
+      description = "In all. Transfers and reads are multiplexed on them.")
+  private int connections = 128;
+
+  @Option(
+      names = "--connection-use",
+      paramLabel = "USE",
       description =
-          "From each load thread to each node, for transfers; reads get four times as many.")
-  private int connections = 8;
+          "shared; separate, where a quarter carry all the reads; or pooled, where each load thread"
+              + " has --connections to each node, and each read gets an idle one of its own.")
+  private Connections.Use use = Connections.Use.SHARED;
 
   @Option(
       names = "--overload",
@@ -129,7 +137,9 @@ public final class BenchCommand implements Callable<Integer> {
     Habits habits = Twist.habits(twists);
     int lanes = Run.lanesFor(rate, habits);
     Traffic traffic =
-        Exit.onBadInput(() -> new Traffic(rate, warmUp, time, lanes, connections, habits));
+        Exit.onBadInput(
+            () ->
+                new Traffic(rate, warmUp, time, lanes, new Connections(use, connections), habits));
     Report report;
     if (target.isGiven()) {
       if (!shape.isBlank()) {
