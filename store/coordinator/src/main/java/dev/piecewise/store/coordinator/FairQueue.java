@@ -8,12 +8,20 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 
-/** Waiting requests. Clients take turns, so one that asks for much delays mostly itself. */
+/**
+ * Waiting requests. Clients take turns, so one that asks for much delays mostly itself.
+ *
+ * <p>A client's reads take turns of their own. A connection has few reads open and replies in
+ * order, so reads that waited behind its transactions would fall ever further behind, and hold up
+ * every reply.
+ */
 final class FairQueue {
-  private final SequencedMap<Ref<?>, Line> byClient = new LinkedHashMap<>();
+  private final SequencedMap<Flow, Line> byFlow = new LinkedHashMap<>();
   private int size;
 
-  /** One client's requests, the oldest first. */
+  private record Flow(Ref<?> client, boolean reads) {}
+
+  /** One flow's requests, the oldest first. */
   private static final class Line {
     final Deque<Pass> passes = new ArrayDeque<>(4);
 
@@ -30,18 +38,22 @@ final class FairQueue {
   }
 
   void add(Pass pass) {
-    byClient.computeIfAbsent(pass.request.client(), _ -> new Line()).passes.add(pass);
+    byFlow
+        .computeIfAbsent(new Flow(pass.request.client(), pass.isRead()), _ -> new Line())
+        .passes
+        .add(pass);
     size++;
   }
 
   /** Of a client that is being refused, the newest goes first: it is least likely to be resent. */
   Pass next(Refusals refusals) {
-    Map.Entry<Ref<?>, Line> first = byClient.pollFirstEntry();
+    Map.Entry<Flow, Line> first = byFlow.pollFirstEntry();
     Deque<Pass> passes = first.getValue().passes;
-    boolean newest = !passes.getFirst().request.patient() && refusals.isGreedy(first.getKey());
+    boolean newest =
+        !passes.getFirst().request.patient() && refusals.isGreedy(first.getKey().client());
     Pass pass = newest ? passes.removeLast() : passes.removeFirst();
     if (!passes.isEmpty()) {
-      byClient.putLast(first.getKey(), first.getValue());
+      byFlow.putLast(first.getKey(), first.getValue());
     }
     size--;
     return pass;
@@ -53,12 +65,12 @@ final class FairQueue {
    */
   void tick(boolean overloaded, Refusals refusals, Settings settings, Consumer<Pass> overdue) {
     int longTicks = settings.door().periodTicks() * settings.door().growingPeriods();
-    int share = size / Math.max(1, byClient.size());
-    for (Map.Entry<Ref<?>, Line> entry : byClient.entrySet()) {
+    int share = size / Math.max(1, byFlow.size());
+    for (Map.Entry<Flow, Line> entry : byFlow.entrySet()) {
       Line line = entry.getValue();
       line.standingTicks = Math.min(line.standingTicks + 1, longTicks);
       boolean excessive = 2 * line.standingTicks >= longTicks && line.passes.size() >= share;
-      boolean cut = (overloaded && excessive) || refusals.isGreedy(entry.getKey());
+      boolean cut = (overloaded && excessive) || refusals.isGreedy(entry.getKey().client());
       int hastyTicks = cut ? refusals.holdTicks() : settings.patienceTicks();
       int before = line.passes.size();
       for (int left = before; left > 0; left--) {
@@ -71,9 +83,9 @@ final class FairQueue {
         }
       }
       if (cut && line.passes.size() < before) {
-        refusals.refused(entry.getKey(), before - line.passes.size());
+        refusals.refused(entry.getKey().client(), before - line.passes.size());
       }
     }
-    byClient.values().removeIf(line -> line.passes.isEmpty());
+    byFlow.values().removeIf(line -> line.passes.isEmpty());
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
@@ -35,6 +36,11 @@ final class Pass {
       bytes += op.bytes();
     }
     seats = 1 + ops().size() / OPS_IN_A_SEAT + (int) (bytes / BYTES_IN_A_SEAT);
+  }
+
+  boolean isRead() {
+    return request.command() instanceof Command.Run(List<Op> ops)
+        && ops.stream().noneMatch(Meaning::mayWrite);
   }
 
   List<Op> ops() {

@@ -34,6 +34,11 @@ final class Locks {
     patrolsOfCourtesy = settings.patience().beforeRefusing() / 2;
   }
 
+  /** Whether some queue has to be looked at again. */
+  boolean isStirred() {
+    return !stirred.isEmpty();
+  }
+
   boolean isInUse(Bytes row) {
     return locks.containsKey(row);
   }
@@ -223,13 +228,13 @@ final class Locks {
         continue;
       }
       Lock.Key key = keyIn(need.row(), generation);
+      if (!lock.admits(need, key)) {
+        return false;
+      }
       // A ticket that will hold nothing delays nobody, so it need not mind the queue.
       if (ticket.spansShards()
           && (lock.withholds(need, key)
               || (lock != opened && lock.delaysElder(ticket, need, key)))) {
-        return false;
-      }
-      if (!lock.admits(need, key)) {
         return false;
       }
     }

@@ -433,8 +433,13 @@ final class Reign {
     }
   }
 
+  /**
+   * Ends a round of inputs. The queues move only here: a hot key changes with nearly every input,
+   * and each look at its queue takes time for every waiter.
+   */
   private void sendBatches(Context context) {
     batchesDue = false;
+    voting.advance(context);
     if (desk.outbox.isUrgent()) {
       desk.outbox.flush(context);
     }
@@ -458,11 +463,10 @@ final class Reign {
   }
 
   /**
-   * Follows every input: lets go whoever may go now, and sets the timers that there is work for.
+   * Follows every input: starts whatever may start now, and sets the timers that there is work for.
    */
   private void moveOn(Context context) {
     splitting.advance(context);
-    voting.advance(context);
     surveys.advance(context);
     desk.bodies.advance(context);
     // Nothing may be forgotten before all that is undecided is known.
@@ -473,7 +477,8 @@ final class Reign {
     if (desk.workspace.hasRowsToLoad()) {
       desk.workspace.askTable(context);
     }
-    if (!batchesDue && (desk.outbox.isUrgent() || desk.outbox.owesConfirm())) {
+    if (!batchesDue
+        && (desk.outbox.isUrgent() || desk.outbox.owesConfirm() || voting.mayAdvance())) {
       batchesDue = true;
       context.soon(Reminder.SEND_BATCHES);
     }

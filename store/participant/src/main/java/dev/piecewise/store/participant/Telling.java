@@ -66,20 +66,24 @@ final class Telling {
 
   /** A decided attempt is in no read's way. */
   void release(Ticket holder) {
-    stirred |= !holder.told;
+    stirred |= !holder.told && !heldBack.isEmpty();
     holder.told = true;
   }
 
   void patrol(Ticket holder) {
     if (holder.told && !holder.isOverdue()) {
       holder.patrols++;
-      stirred |= holder.isOverdue();
+      stirred |= holder.isOverdue() && !heldBack.isEmpty();
     }
   }
 
   /** Notes that a read has stopped waiting, or that another ticket has begun to. */
   void stir() {
-    stirred = true;
+    stirred = !heldBack.isEmpty();
+  }
+
+  boolean isStirred() {
+    return stirred;
   }
 
   /** Returns whether any vote was told. */

@@ -126,6 +126,10 @@ final class Voting {
     }
   }
 
+  boolean mayAdvance() {
+    return locks.isStirred() || telling.isStirred();
+  }
+
   /** Lets every waiter go whose turn has come. */
   void advance(Context context) {
     do {

@@ -168,6 +168,14 @@ public record ShardMap(List<Range> ranges) {
   private int indexOf(int slot) {
     int low = 0;
     int high = ranges.size() - 1;
+    // Ranges are of about equal size, so this guess is usually right.
+    int guess = slot * ranges.size() / Slots.COUNT;
+    if (guess >= 0
+        && guess <= high
+        && ranges.get(guess).first() <= slot
+        && slot <= ranges.get(guess).last()) {
+      return guess;
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (ranges.get(middle).last() < slot) {
