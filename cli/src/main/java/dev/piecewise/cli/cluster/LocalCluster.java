@@ -1,11 +1,13 @@
 package dev.piecewise.cli.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -243,7 +245,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     Process ours = spawned.get(id);
     if (ours == null && node.find().isEmpty()) {
       Ports.requireFree(List.of(config.node(id)));
-      spawned.put(id, node.spawn(processorsForEach(), tenure));
+      spawned.put(id, node.spawn(processorsForEach(), needsFullHeaps(), tenure));
     } else if (ours != null && !ours.isAlive()) {
       if (ours.exitValue() == Exit.HELD) {
         return false;
@@ -260,6 +262,13 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   private int processorsForEach() {
     int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), config.nodes().size());
     return Math.clamp(share, 2, 8);
+  }
+
+  /** A cluster with few shards is a trial, and had better start quickly and stay small. */
+  private boolean needsFullHeaps() {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return config.shards() >= 128 && memory / config.nodes().size() >= 4L << 30;
   }
 
   private void requireGone(List<Integer> ids) throws InterruptedException {

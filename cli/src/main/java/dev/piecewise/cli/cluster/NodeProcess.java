@@ -3,7 +3,9 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.cli.Piecewise;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,15 +41,19 @@ record NodeProcess(ClusterFolder folder, int id) {
     return arguments.containsAll(List.of(Piecewise.class.getName(), path.toString()));
   }
 
-  /** Starts a process that acts as if it had so many processors. */
-  Process spawn(int processors, LocalCluster.Tenure tenure) throws IOException {
+  /**
+   * Starts a process that acts as if it had so many processors.
+   *
+   * @param fullHeap whether to take the whole heap at once, so that no collection has to grow it
+   */
+  Process spawn(int processors, boolean fullHeap, LocalCluster.Tenure tenure) throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       // In a session of its own, it is spared the Ctrl-C and the hang-up of this terminal.
       command.add(SETSID.toString());
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(javaOptions(processors));
+    command.addAll(javaOptions(processors, fullHeap));
     command.addAll(List.of(Piecewise.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
@@ -71,33 +77,18 @@ record NodeProcess(ClusterFolder folder, int id) {
     return process;
   }
 
-  private static List<String> javaOptions(int processors) {
-    var options =
-        new ArrayList<>(
-            List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+PerfDisableSharedMem",
-                "-XX:ActiveProcessorCount=" + processors,
-                // A page's first use is slow, and would otherwise fall within a collection.
-                processors > 1 ? "-Xms1g" : "-Xms512m",
-                "-XX:+AlwaysPreTouch",
-                "-Xmx2g",
-                "-XX:+UseTransparentHugePages",
-                "-XX:+UseCompactObjectHeaders",
-                // The compiler must not bet that a branch is never taken. It would lose at
-                // the first fault, and recompile for seconds just when it has a backlog.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:MaxInlineLevel=9",
-                "-XX:InlineSmallCode=1200",
-                "-XX:FreqInlineSize=150",
-                "-XX:+UseG1GC",
-                // What outlives one collection here lives for many seconds, so copy it once.
-                "-XX:MaxTenuringThreshold=1",
-                "-XX:MaxNewSize=128m",
-                "-XX:GCTimeRatio=4",
-                "-XX:MaxGCPauseMillis=10"));
+  private static List<String> javaOptions(int processors, boolean fullHeap) throws IOException {
+    var options = new ArrayList<String>();
+    try (InputStream file = NodeProcess.class.getResourceAsStream("/node.options")) {
+      new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(options::add);
+    }
+    options.add("-XX:ActiveProcessorCount=" + processors);
+    if (!fullHeap) {
+      options.add("-Xms1g");
+    }
     String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
     if (!extra.isEmpty()) {
       options.addAll(List.of(extra.split("\\s+")));
