@@ -49,6 +49,7 @@ final class Arrivals implements Network.Listener {
   @Override
   public void flush() {
     handover.flush();
+    audience.lanes().forEach(Lane::beat);
   }
 
   @Override

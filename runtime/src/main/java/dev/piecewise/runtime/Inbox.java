@@ -33,9 +33,10 @@ final class Inbox {
   }
 
   /** Moves whole bundles, until it has moved at least so many inputs or is empty. */
-  void drainTo(Stages stages, int enough) {
+  int drainTo(Stages stages, int enough) {
     long drainedBytes = 0;
-    for (int moved = 0; moved < enough && !bundles.isEmpty(); ) {
+    int moved = 0;
+    while (moved < enough && !bundles.isEmpty()) {
       Bundle bundle = bundles.remove();
       bundle.inputs().forEach(stages::add);
       moved += bundle.inputs().size();
@@ -44,6 +45,7 @@ final class Inbox {
     if (drainedBytes > 0) {
       bytes.addAndGet(-drainedBytes);
     }
+    return moved;
   }
 
   boolean isEmpty() {

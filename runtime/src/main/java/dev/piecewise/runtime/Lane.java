@@ -2,7 +2,9 @@ package dev.piecewise.runtime;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.net.Outbox;
+import dev.piecewise.runtime.net.Pace;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One thread and its machines. It works in <em>turns</em>: it takes what has arrived, runs handlers
@@ -24,7 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
  */
 final class Lane {
-  private static final int TURN_ARRIVALS = 256;
+  private static final int TURN_ARRIVALS = Integer.getInteger("pw.turn", 256);
   private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
 
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -35,6 +38,7 @@ final class Lane {
   private final Inbox inbox = new Inbox();
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
+  private final Pace pace = new Pace(Long.getLong("pw.lane", 1_000_000));
   private final Stages stages = new Stages(ready);
   private final Timers timers = new Timers();
   private final Suspicions suspicions;
@@ -66,6 +70,14 @@ final class Lane {
       services.health().fail(new IllegalStateException("a thread's inbox has overflowed"));
     }
     askForTurn();
+  }
+
+  private volatile Thread thread;
+
+  void beat() {
+    if (Network.LOCK > 1) {
+      LockSupport.unpark(thread);
+    }
   }
 
   boolean isCongested() {
@@ -127,7 +139,9 @@ final class Lane {
       // Taking no more than a turn can handle leaves any backlog where it is measured.
       long startNanos = System.nanoTime();
       // Arrivals get some of every turn, even if machines here keep each other busy.
-      inbox.drainTo(stages, Math.max(1, TURN_ARRIVALS - ready.size()));
+      int room = Math.max(1, TURN_ARRIVALS - ready.size());
+      int arrivals = inbox.drainTo(stages, room);
+      pace.heard(2 * arrivals);
       readyDueTimers(startNanos);
       stages.flush();
       if (!runHandlers()) {
@@ -138,6 +152,14 @@ final class Lane {
       outbox.flush();
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
+      if (ready.isEmpty() && arrivals < room) {
+        if (Network.LOCK > 1) {
+          thread = Thread.currentThread();
+          LockSupport.parkNanos(2 * services.network().beatNanos());
+        } else {
+          pace.awaitNextBeat(() -> {});
+        }
+      }
       if (!ready.isEmpty() || !inbox.isEmpty()) {
         // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
         // that they add, before it looks at its sockets again.
@@ -166,6 +188,9 @@ final class Lane {
               Storage.SHARED_LOG,
               () -> {
                 post(waiting, 0);
+                if (Network.LOCK > 2) {
+                  beat();
+                }
                 markIfSlow("runtime: slow syncs", startNanos);
               });
     }

@@ -12,6 +12,7 @@ final class Stages {
   /** Any further kinds share the last stage. */
   private static final int MOST = 32;
 
+  private static final boolean OFF = Boolean.getBoolean("pw.nostages");
   private final int[] kinds = new int[MOST];
   private final List<List<Input>> stages = new ArrayList<>();
   private final Queue<Input> out;
@@ -28,6 +29,10 @@ final class Stages {
   }
 
   void add(Input input) {
+    if (OFF) {
+      out.add(input);
+      return;
+    }
     switch (input) {
       case Input.Letter letter -> add(input, letter.to(), letter.kind());
       case Input.Message(Cell to, Object message) -> add(input, to, message.getClass().hashCode());

@@ -20,12 +20,14 @@ final class Cleaner {
   private final Segments segments;
   private final Collection<LogIndex> indexes;
   private final long slackBytes;
+  private final long firstSequence;
   private final Semaphore nudges = new Semaphore(1);
   private volatile boolean closing;
 
   Cleaner(Segments segments, Collection<LogIndex> indexes, long segmentBytes) {
     this.segments = segments;
     this.indexes = indexes;
+    this.firstSequence = segments.newest().sequence();
     this.slackBytes = SLACK_SEGMENTS * segmentBytes;
   }
 
@@ -52,6 +54,10 @@ final class Cleaner {
         log.needOnlyFrom(oldest.sequence() + 1);
         awaitSync(log);
         segments.retireOldest();
+      }
+      // A log that has yet to fill a segment is too quiet to need it.
+      if (!closing && newest > firstSequence) {
+        segments.preallocateNext();
       }
     }
   }

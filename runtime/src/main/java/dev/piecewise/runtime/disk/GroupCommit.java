@@ -6,11 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The shared log's writer. While one block is being synced the next fills up, so the busier the
  * node, the more each sync carries.
+ *
+ * <p>A busy log also leaves time between its syncs. A sync costs the processor and the device much
+ * the same whatever it carries, and logs that sync as often as they can make each other's syncs
+ * slow.
  */
 final class GroupCommit {
   private static final int BUFFER_BYTES = 2 << 20;
@@ -26,10 +31,15 @@ final class GroupCommit {
    */
   private static final long VOUCH_AFTER_MILLIS = 200;
 
+  /** After a block, the next waits so long for each write in it, so a lone client hardly waits. */
+  private static final long SPACING_NANOS_PER_WRITE = 100_000;
+
+  private static final long LONGEST_SPACING_NANOS = Long.getLong("pw.gap", 2_000_000);
+
   /** Where some bytes were put. */
   record Place(Block block, int offset) {}
 
-  private record Batch(Block block, long oldestNeeded, List<Runnable> waiters) {}
+  private record Batch(Block block, int writes, long oldestNeeded, List<Runnable> waiters) {}
 
   private final Segments segments;
   private final Duration syncDelay;
@@ -40,6 +50,7 @@ final class GroupCommit {
   // Guarded by the lock.
   private Block open = new Block(new byte[BUFFER_BYTES]);
   private List<Runnable> waiters = new ArrayList<>();
+  private int writes;
   private long oldestNeeded;
   private boolean closing;
   private volatile boolean congested;
@@ -61,6 +72,7 @@ final class GroupCommit {
     lock.lock();
     try {
       var place = new Place(open, open.append(bytes, length));
+      writes++;
       if (open.payloadBytes() >= EAGER_BYTES) {
         congested = open.payloadBytes() >= CONGESTED_BYTES;
         wanted.signal();
@@ -91,6 +103,7 @@ final class GroupCommit {
 
   void run() throws IOException, InterruptedException {
     for (Batch batch = next(); batch != null; batch = next()) {
+      long startNanos = System.nanoTime();
       boolean hasWrites = batch.block().payloadBytes() > 0;
       if (hasWrites || batch.waiters().isEmpty() || batch.oldestNeeded() != oldestWritten) {
         write(batch);
@@ -101,6 +114,9 @@ final class GroupCommit {
         segments.extend();
         onNewSegment.run();
       }
+      long spacingNanos =
+          Math.min(LONGEST_SPACING_NANOS, (batch.writes() - 1) * SPACING_NANOS_PER_WRITE);
+      LockSupport.parkNanos(startNanos + spacingNanos - System.nanoTime());
     }
   }
 
@@ -131,7 +147,9 @@ final class GroupCommit {
         return null;
       }
       // An empty block borrows the spare buffer, since it may not be written and give one back.
-      var batch = new Batch(hasWrites ? open : new Block(spareBuffer), oldestNeeded, waiters);
+      var batch =
+          new Batch(hasWrites ? open : new Block(spareBuffer), writes, oldestNeeded, waiters);
+      writes = 0;
       if (hasWrites) {
         open = new Block(spareBuffer);
       }

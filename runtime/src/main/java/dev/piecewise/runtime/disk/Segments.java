@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ final class Segments {
   private static final String SPARE = ".spare";
   private static final int MAX_SPARES = 4;
 
+  private final ByteBuffer zeros = UncachedFile.newBuffer();
   private final Path folder;
   private final long segmentBytes;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
@@ -109,11 +111,13 @@ final class Segments {
   }
 
   /** Starts a new segment. The newest must be synced. */
-  void extend() throws IOException {
+  synchronized void extend() throws IOException {
     Segment previous = chain.peekLast();
     long sequence = previous == null ? 0 : previous.sequence() + 1;
-    Path spare = spares.poll();
-    Path path = spare != null ? spare : pathOf(sequence, SPARE);
+    Path path = pathOf(sequence, SPARE);
+    if (!spares.remove(path) && !spares.isEmpty() && !Files.isRegularFile(path)) {
+      path = spares.remove();
+    }
     Segment segment = Segment.format(path, sequence, previous == null ? 0 : previous.end());
     try {
       Files.move(path, pathOf(sequence, LIVE), ATOMIC_MOVE);
@@ -123,6 +127,44 @@ final class Segments {
     }
     chain.add(segment);
     Folders.force(folder);
+  }
+
+  /**
+   * Writes the next segment's file beforehand, unless there is a spare. It goes in small steps, so
+   * that neither the device nor {@link #extend} is held up for long.
+   */
+  void preallocateNext() {
+    long sequence = newest().sequence() + 1;
+    int step = (int) Math.min(segmentBytes, zeros.capacity());
+    try {
+      for (long at = 0;
+          at < segmentBytes && spares.isEmpty() && !Boolean.getBoolean("pw.grow");
+          at += step) {
+        if (!preallocate(sequence, zeros.clear().limit(step), at)) {
+          return;
+        }
+      }
+    } catch (IOException _) {
+      // The log works without this. A disk that is at fault fails the log's own writes too.
+    }
+  }
+
+  /** Returns false if the segment is in use already. */
+  private synchronized boolean preallocate(long sequence, ByteBuffer bytes, long at)
+      throws IOException {
+    if (newest().sequence() >= sequence) {
+      return false;
+    }
+    Path path = pathOf(sequence, SPARE);
+    if (Files.notExists(path)) {
+      Files.createFile(path);
+    }
+    // Through the page cache, it would leave large pages that each sync has to go over again.
+    try (var file = UncachedFile.open(path, WRITE)) {
+      file.write(bytes, at);
+      file.force(false);
+    }
+    return true;
   }
 
   /** A segment may be retired and its file reused while it is read, which is no damage. */

@@ -25,7 +25,7 @@ final class UncachedFile extends InputStream {
 
   /** The buffer is from {@link #newBuffer}. It is told the size of each read, and may block. */
   UncachedFile(Path path, ByteBuffer buffer, IntConsumer onRead) throws IOException {
-    this.file = open(path);
+    this.file = open(path, READ);
     this.chunk = buffer.limit(0);
     this.onRead = onRead;
   }
@@ -34,17 +34,18 @@ final class UncachedFile extends InputStream {
     return ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
   }
 
-  private static FileChannel open(Path path) throws IOException {
+  /** Reads and writes must be of whole pages, to and from a buffer of {@link #newBuffer}. */
+  static FileChannel open(Path path, OpenOption mode) throws IOException {
     try {
       if (CHUNK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
         // By name, since only some JDKs have it.
         var options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
-        return FileChannel.open(path, READ, (OpenOption) options.getField("DIRECT").get(null));
+        return FileChannel.open(path, mode, (OpenOption) options.getField("DIRECT").get(null));
       }
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       // Any trouble with the file itself shows again below.
     }
-    return FileChannel.open(path, READ);
+    return FileChannel.open(path, mode);
   }
 
   @Override

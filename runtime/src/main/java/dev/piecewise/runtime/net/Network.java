@@ -25,8 +25,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +82,7 @@ public final class Network implements AutoCloseable {
   private final Listener listener;
   private final SingleThreadEventLoop loop =
       (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
-  private final Pace pace = new Pace();
+  private final Pace pace = new Pace(Long.getLong("pw.net", 1_000_000));
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
@@ -222,7 +225,11 @@ public final class Network implements AutoCloseable {
     }
     Runnable send = guarded(() -> send(admitted));
     if (settings.linkDelay().isZero()) {
-      loop.execute(send);
+      outgoing.add(admitted);
+      loop.execute(guarded(this::flushSoon));
+      if (LOCK > 0) {
+        LockSupport.unpark(thread);
+      }
     } else {
       loop.schedule(send, settings.linkDelay().toNanos(), NANOSECONDS);
     }
@@ -253,7 +260,7 @@ public final class Network implements AutoCloseable {
       }
       messages.skipBytes(length);
       deliver(bytes, offset, length);
-      pace.heard();
+      pace.heard(1);
     }
   }
 
@@ -303,9 +310,28 @@ public final class Network implements AutoCloseable {
   private void flush() {
     flushScheduled = false;
     listener.flush();
+    thread = Thread.currentThread();
+    write();
+    pace.awaitNextBeat(LOCK > 0 ? this::write : () -> {});
+  }
+
+  public static final int LOCK = Integer.getInteger("pw.lock", 3);
+  private volatile Thread thread;
+  private final Queue<List<Parcel>> outgoing = new ConcurrentLinkedQueue<>();
+
+  public long beatNanos() {
+    return pace.periodNanos();
+  }
+
+  private void write() {
+    for (List<Parcel> parcels; (parcels = outgoing.poll()) != null; ) {
+      for (Parcel parcel : parcels) {
+        parcel.peer().send(parcel.frame());
+        unflushed.add(parcel.peer());
+      }
+    }
     unflushed.forEach(Peer::flush);
     unflushed.clear();
-    pace.awaitNextBeat();
   }
 
   Channel dial(Peer peer, InetSocketAddress address) {
