@@ -2,7 +2,6 @@ package dev.piecewise.runtime;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.net.Network;
 import java.util.List;
 import java.util.Set;
@@ -34,22 +33,22 @@ final class Arrivals implements Network.Listener {
   }
 
   @Override
-  public void receive(Codec.Label label, byte[] bytes, int offset, int length) {
-    Ref<?> to = label.to();
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
+
     Cell cell = directory.find(to);
     if (cell == null) {
       health.mark(Directory.UNDELIVERABLE);
     } else if (local.contains(to.face())) {
       health.mark("runtime: messages from afar to a local interface");
     } else {
-      handover.add(cell.lane, new Input.Letter(cell, label.kind(), bytes, offset, length), length);
+      handover.add(cell.lane, new Input.Letter(cell, bytes, offset, length), length);
     }
   }
 
   @Override
   public void flush() {
     handover.flush();
-    audience.lanes().forEach(Lane::beat);
+    audience.lanes().forEach(Lane::wake);
   }
 
   @Override

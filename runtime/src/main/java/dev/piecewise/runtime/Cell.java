@@ -24,9 +24,6 @@ final class Cell implements Context {
   final Binding binding;
   final Lane lane;
 
-  /** For {@link Stages}. */
-  long latestStage;
-
   private final Services services;
   private final Tap tap;
   private final Map<Object, Reminder> armed = new HashMap<>();

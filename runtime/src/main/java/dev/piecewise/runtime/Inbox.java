@@ -32,13 +32,15 @@ final class Inbox {
     return total <= (long) MAX_INPUTS * INPUT_BYTES;
   }
 
-  /** Moves whole bundles, until it has moved at least so many inputs or is empty. */
-  int drainTo(Stages stages, int enough) {
+  /**
+   * Moves whole bundles, until it has moved at least so many inputs or is empty. Returns how many.
+   */
+  int drainTo(Queue<Input> ready, int enough) {
     long drainedBytes = 0;
     int moved = 0;
     while (moved < enough && !bundles.isEmpty()) {
       Bundle bundle = bundles.remove();
-      bundle.inputs().forEach(stages::add);
+      bundle.inputs().forEach(ready::add);
       moved += bundle.inputs().size();
       drainedBytes += bundle.bytes();
     }

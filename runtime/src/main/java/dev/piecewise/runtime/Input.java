@@ -7,7 +7,7 @@ sealed interface Input
 
   /** A message from another node, still encoded. */
   @SuppressWarnings("ArrayRecordComponent") // The whole frame, which nobody changes or compares.
-  record Letter(Cell to, int kind, byte[] bytes, int offset, int length) implements Input {}
+  record Letter(Cell to, byte[] bytes, int offset, int length) implements Input {}
 
   record Synced(Cell to, Object reminder) implements Input {}
 

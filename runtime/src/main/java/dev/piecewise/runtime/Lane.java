@@ -4,7 +4,6 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.net.Outbox;
-import dev.piecewise.runtime.net.Pace;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,13 +20,13 @@ import java.util.concurrent.locks.LockSupport;
  * until none is ready or the turn is used up, and only then passes on what they sent to other
  * threads and nodes. Between turns, an event loop serves its sockets.
  *
- * <p>Arrivals are sorted into {@link Stages}, and what they send within the lane follows in the
- * same order. So each handler runs many times in a row.
+ * <p>On a busy node, a lane that has caught up sleeps until the {@link Network} starts the next
+ * round, or a sync ends. So each turn has more to batch, and no single client wakes it.
  *
- * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
+ * <p>Other threads may only {@link #post}, {@link #wake} it and ask {@link #isCongested}.
  */
 final class Lane {
-  private static final int TURN_ARRIVALS = Integer.getInteger("pw.turn", 256);
+  private static final int TURN_ARRIVALS = 256;
   private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
 
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -38,8 +37,7 @@ final class Lane {
   private final Inbox inbox = new Inbox();
   private final Queue<Input> ready = new ArrayDeque<>();
   private final List<Reminder> soon = new ArrayList<>();
-  private final Pace pace = new Pace(Long.getLong("pw.lane", 1_000_000));
-  private final Stages stages = new Stages(ready);
+
   private final Timers timers = new Timers();
   private final Suspicions suspicions;
   private final List<Envelope> sent = new ArrayList<>();
@@ -48,6 +46,7 @@ final class Lane {
   private final AtomicBoolean turnComing = new AtomicBoolean();
   private final Runnable turn = this::turn;
   private List<Input> afterSync = new ArrayList<>();
+  private volatile Thread thread;
   private Future<?> alarm;
   private long alarmNanos;
 
@@ -72,12 +71,9 @@ final class Lane {
     askForTurn();
   }
 
-  private volatile Thread thread;
-
-  void beat() {
-    if (Network.LOCK > 1) {
-      LockSupport.unpark(thread);
-    }
+  /** Ends its wait for the next round. */
+  void wake() {
+    LockSupport.unpark(thread);
   }
 
   boolean isCongested() {
@@ -140,10 +136,9 @@ final class Lane {
       long startNanos = System.nanoTime();
       // Arrivals get some of every turn, even if machines here keep each other busy.
       int room = Math.max(1, TURN_ARRIVALS - ready.size());
-      int arrivals = inbox.drainTo(stages, room);
-      pace.heard(2 * arrivals);
+      int arrivals = inbox.drainTo(ready, room);
       readyDueTimers(startNanos);
-      stages.flush();
+
       if (!runHandlers()) {
         return;
       }
@@ -153,12 +148,7 @@ final class Lane {
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
       if (ready.isEmpty() && arrivals < room) {
-        if (Network.LOCK > 1) {
-          thread = Thread.currentThread();
-          LockSupport.parkNanos(2 * services.network().beatNanos());
-        } else {
-          pace.awaitNextBeat(() -> {});
-        }
+        awaitNextRound();
       }
       if (!ready.isEmpty() || !inbox.isEmpty()) {
         // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
@@ -177,6 +167,12 @@ final class Lane {
     }
   }
 
+  /** The network has no rounds while no peer speaks, so the wait has a limit of its own. */
+  private void awaitNextRound() {
+    thread = Thread.currentThread();
+    LockSupport.parkNanos(2 * services.network().roundNanos());
+  }
+
   private void startSync() {
     if (!afterSync.isEmpty()) {
       List<Input> waiting = afterSync;
@@ -188,9 +184,7 @@ final class Lane {
               Storage.SHARED_LOG,
               () -> {
                 post(waiting, 0);
-                if (Network.LOCK > 2) {
-                  beat();
-                }
+                wake();
                 markIfSlow("runtime: slow syncs", startNanos);
               });
     }
@@ -228,7 +222,7 @@ final class Lane {
   private void handle(Input input) {
     switch (input) {
       case Input.Message(Cell to, Object message) -> to.receive(message);
-      case Input.Letter(Cell to, int _, byte[] bytes, int offset, int length) -> {
+      case Input.Letter(Cell to, byte[] bytes, int offset, int length) -> {
         Envelope envelope = services.network().open(bytes, offset, length);
         if (envelope != null) {
           to.receiveFromPeer(envelope.message());
@@ -278,7 +272,7 @@ final class Lane {
         timer != null && timer.deadlineNanos - now <= 0;
         timer = timers.earliest()) {
       timers.remove(timer);
-      stages.add(timer);
+      ready.add(timer);
     }
   }
 

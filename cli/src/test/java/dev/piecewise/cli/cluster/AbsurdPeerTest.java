@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.net.Outbox;
@@ -69,7 +69,7 @@ class AbsurdPeerTest implements Network.Listener {
   }
 
   @Override
-  public void receive(Codec.Label label, byte[] bytes, int offset, int length) {}
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {}
 
   @Override
   public void flush() {}

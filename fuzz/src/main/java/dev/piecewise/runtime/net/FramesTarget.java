@@ -4,6 +4,7 @@ import dev.piecewise.fuzz.Pieces;
 import dev.piecewise.fuzz.Target;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
@@ -66,12 +67,11 @@ public final class FramesTarget implements Target, Network.Listener {
   }
 
   @Override
-  public void receive(Codec.Label label, byte[] bytes, int offset, int length) {
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
     try {
       Envelope envelope = network.open(bytes, offset, length);
       Require.that(
-          envelope == null
-              || (envelope.to().equals(label.to()) && envelope.message() instanceof String),
+          envelope == null || (envelope.to().equals(to) && envelope.message() instanceof String),
           "a message is of its receiver's type");
     } catch (RuntimeException e) {
       failure = e;

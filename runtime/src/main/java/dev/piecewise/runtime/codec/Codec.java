@@ -109,15 +109,12 @@ public final class Codec {
     }
   }
 
-  /** An envelope's address, and a number that messages of the same type share. */
-  public record Label(Ref<?> to, int kind) {}
-
   /**
-   * Decodes no more of an {@link Envelope} than its label.
+   * Decodes no more of an {@link Envelope} than its address.
    *
    * @throws MalformedValue if the bytes do not begin as one does
    */
-  public Label labelOf(byte[] bytes, int offset, int length) {
+  public Ref<?> addressOf(byte[] bytes, int offset, int length) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
       Shape.expectTag(in, Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
@@ -125,11 +122,7 @@ public final class Codec {
         throw new MalformedValue("not an envelope");
       }
       Shape.expectTag(in, Shape.FIRST_FIELD, references.wireType());
-      var to = (Ref<?>) references.read(in, 1);
-      boolean hasMessage =
-          in.readTag() == Shape.tag(Shape.FIRST_FIELD + 1, WireFormat.WIRETYPE_START_GROUP)
-              && in.readTag() == Shape.tag(Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
-      return new Label(to, hasMessage ? in.readFixed32() : 0);
+      return (Ref<?>) references.read(in, 1);
     } catch (IOException e) {
       throw new MalformedValue("not in the wire format", e);
     }

@@ -34,7 +34,7 @@ final class GroupCommit {
   /** After a block, the next waits so long for each write in it, so a lone client hardly waits. */
   private static final long SPACING_NANOS_PER_WRITE = 100_000;
 
-  private static final long LONGEST_SPACING_NANOS = Long.getLong("pw.gap", 2_000_000);
+  private static final long LONGEST_SPACING_NANOS = 2_000_000;
 
   /** Where some bytes were put. */
   record Place(Block block, int offset) {}

@@ -137,9 +137,7 @@ final class Segments {
     long sequence = newest().sequence() + 1;
     int step = (int) Math.min(segmentBytes, zeros.capacity());
     try {
-      for (long at = 0;
-          at < segmentBytes && spares.isEmpty() && !Boolean.getBoolean("pw.grow");
-          at += step) {
+      for (long at = 0; at < segmentBytes && spares.isEmpty(); at += step) {
         if (!preallocate(sequence, zeros.clear().limit(step), at)) {
           return;
         }

@@ -3,6 +3,7 @@ package dev.piecewise.runtime.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
@@ -29,7 +30,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +38,9 @@ import org.slf4j.LoggerFactory;
  * A node's links to its peers. They have a thread of their own, so that one write carries what all
  * the other threads have for a peer, and a busy machine does not delay a heartbeat.
  *
- * <p>When it is busy it works in beats, and sleeps between them where neither a peer nor a lane
- * wakes it. So a peer costs one write and one read for each beat, however much is sent.
+ * <p>A busy node works in <em>rounds</em>. This thread reads its sockets once in each, and then
+ * wakes the threads that run machines. What they send is written as soon as each has finished, so a
+ * message waits for one round on its way, and not for one at each thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
 public final class Network implements AutoCloseable {
@@ -65,8 +66,9 @@ public final class Network implements AutoCloseable {
      * Takes a message, which need not be passed on before {@link #flush}. It is for the thread that
      * will handle it to {@link #open}: objects made on another core cost a cache miss each.
      */
-    void receive(Codec.Label label, byte[] bytes, int offset, int length);
+    void receive(Ref<?> to, byte[] bytes, int offset, int length);
 
+    /** Called at the start of each round, once the sockets have been read. */
     void flush();
 
     /** Repeated at every tick while the node stays suspected and watched. */
@@ -82,7 +84,9 @@ public final class Network implements AutoCloseable {
   private final Listener listener;
   private final SingleThreadEventLoop loop =
       (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
-  private final Pace pace = new Pace(Long.getLong("pw.net", 1_000_000));
+  private final RoundClock rounds = new RoundClock();
+  private final Queue<List<Parcel>> outgoing = new ConcurrentLinkedQueue<>();
+  private final Runnable flushSoon = guarded(this::flushSoon);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
@@ -185,6 +189,8 @@ public final class Network implements AutoCloseable {
   public void close() {
     loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     peers.values().forEach(Peer::dropWaiting);
+    outgoing.forEach(parcels -> parcels.forEach(parcel -> parcel.frame().release()));
+    outgoing.clear();
   }
 
   NameResolver resolver() {
@@ -223,24 +229,22 @@ public final class Network implements AutoCloseable {
         count(DROPPED_FOR_SLOW_PEER);
       }
     }
-    Runnable send = guarded(() -> send(admitted));
     if (settings.linkDelay().isZero()) {
-      outgoing.add(admitted);
-      loop.execute(guarded(this::flushSoon));
-      if (LOCK > 0) {
-        LockSupport.unpark(thread);
-      }
+      enqueue(admitted);
     } else {
-      loop.schedule(send, settings.linkDelay().toNanos(), NANOSECONDS);
+      loop.schedule(guarded(() -> enqueue(admitted)), settings.linkDelay().toNanos(), NANOSECONDS);
     }
   }
 
-  private void send(List<Parcel> parcels) {
-    for (Parcel parcel : parcels) {
-      parcel.peer().send(parcel.frame());
-      unflushed.add(parcel.peer());
-    }
-    flushSoon();
+  private void enqueue(List<Parcel> parcels) {
+    outgoing.add(parcels);
+    loop.execute(flushSoon);
+    rounds.wake();
+  }
+
+  /** How long a round lasts at present, or 0 if the node is too quiet to need rounds. */
+  public long roundNanos() {
+    return rounds.roundNanos();
   }
 
   void arrived(ByteBuf messages) {
@@ -260,13 +264,13 @@ public final class Network implements AutoCloseable {
       }
       messages.skipBytes(length);
       deliver(bytes, offset, length);
-      pace.heard(1);
+      rounds.countMessage();
     }
   }
 
   private void deliver(byte[] bytes, int offset, int length) {
     try {
-      listener.receive(codec.labelOf(bytes, offset, length), bytes, offset, length);
+      listener.receive(codec.addressOf(bytes, offset, length), bytes, offset, length);
     } catch (MalformedValue e) {
       drop(e.getMessage());
     }
@@ -310,21 +314,11 @@ public final class Network implements AutoCloseable {
   private void flush() {
     flushScheduled = false;
     listener.flush();
-    thread = Thread.currentThread();
-    write();
-    pace.awaitNextBeat(LOCK > 0 ? this::write : () -> {});
-  }
-
-  public static final int LOCK = Integer.getInteger("pw.lock", 3);
-  private volatile Thread thread;
-  private final Queue<List<Parcel>> outgoing = new ConcurrentLinkedQueue<>();
-
-  public long beatNanos() {
-    return pace.periodNanos();
+    rounds.awaitNextRound(this::write);
   }
 
   private void write() {
-    for (List<Parcel> parcels; (parcels = outgoing.poll()) != null; ) {
+    for (List<Parcel> parcels = outgoing.poll(); parcels != null; parcels = outgoing.poll()) {
       for (Parcel parcel : parcels) {
         parcel.peer().send(parcel.frame());
         unflushed.add(parcel.peer());

@@ -204,10 +204,10 @@ class HostilePeersTest implements Network.Listener {
   }
 
   @Override
-  public void receive(Codec.Label label, byte[] bytes, int offset, int length) {
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
     received.incrementAndGet();
-    if (!label.to().name().isEmpty()) {
-      heardByName.add(label.to());
+    if (!to.name().isEmpty()) {
+      heardByName.add(to);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Damage;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
@@ -158,7 +159,7 @@ class LinkTest implements Network.Listener {
   }
 
   @Override
-  public void receive(Codec.Label label, byte[] bytes, int offset, int length) {
+  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
     Optional.ofNullable(network.open(bytes, offset, length)).ifPresent(received::add);
   }
 

@@ -30,7 +30,7 @@ public final class ValuesTarget implements Target {
     Require.that(value.equals(again), "a value survives a round trip");
     if (value instanceof Envelope envelope && envelope.to() != null) {
       Require.that(
-          envelope.to().equals(codec.labelOf(input, 0, input.length).to()),
+          envelope.to().equals(codec.addressOf(input, 0, input.length)),
           "a message is routed by its own address");
     }
   }

@@ -28,10 +28,17 @@ final class Locks {
   /** The rows whose queues have to be looked at again. */
   private final SequencedSet<Bytes> stirred = new LinkedHashSet<>();
 
+  private boolean vacancy;
+
   Locks(Workspace workspace, Settings settings) {
     this.workspace = workspace;
     waitersPerKey = settings.limits().waitersPerKey();
     patrolsOfCourtesy = settings.patience().beforeRefusing() / 2;
+  }
+
+  /** Whether a row with waiters has lost its last holder, so that they must go before newcomers. */
+  boolean hasVacancy() {
+    return vacancy;
   }
 
   /** Whether some queue has to be looked at again. */
@@ -106,6 +113,7 @@ final class Locks {
       if (!committed) {
         lock.noteAbort();
       }
+      vacancy |= lock.holders.isEmpty() && !lock.waiters.isEmpty();
       stir(need.row(), lock);
     }
   }
@@ -171,6 +179,7 @@ final class Locks {
    * @param wound is given the holders that are in an older waiter's way
    */
   void advance(long generation, Consumer<Ticket> grant, Consumer<Ticket> wound) {
+    vacancy = false;
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
       Lock lock = locks.get(row);

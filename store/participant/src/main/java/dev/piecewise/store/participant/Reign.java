@@ -434,8 +434,8 @@ final class Reign {
   }
 
   /**
-   * Ends a round of inputs. The queues move only here: a hot key changes with nearly every input,
-   * and each look at its queue takes time for every waiter.
+   * Ends a round of inputs. Unless a key falls free, the queues move only here: a hot key changes
+   * with nearly every input, and each look at its queue takes time for every waiter.
    */
   private void sendBatches(Context context) {
     batchesDue = false;
@@ -467,6 +467,9 @@ final class Reign {
    */
   private void moveOn(Context context) {
     splitting.advance(context);
+    if (desk.locks.hasVacancy()) {
+      voting.advance(context);
+    }
     surveys.advance(context);
     desk.bodies.advance(context);
     // Nothing may be forgotten before all that is undecided is known.

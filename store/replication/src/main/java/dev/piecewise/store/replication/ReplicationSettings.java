@@ -18,7 +18,7 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             Duration.ofMillis(10),
             4,
             10),
-        new Batching(256, 64 << 10, 16, 4 * Log.PACE, 1 << 20, Integer.getInteger("pw.gather", 64)),
+        new Batching(256, 64 << 10, 16, 4 * Log.PACE, 1 << 20, 64),
         new Retention(64, 64L << 20, 1L << 30, 20));
   }
 
