@@ -203,6 +203,14 @@ final class Segments {
     }
   }
 
+  /** Frees the space of a file that was written beforehand for nothing. */
+  void discardPreallocated() throws IOException {
+    Path unused = pathOf(newest().sequence() + 1, SPARE);
+    if (Files.isRegularFile(unused)) {
+      Files.delete(unused);
+    }
+  }
+
   private Path pathOf(long sequence, String ending) {
     return folder.resolve("%016x%s".formatted(sequence, ending));
   }

@@ -88,6 +88,9 @@ public final class SharedLog implements DiskStore {
     writing.join();
     try {
       segments.close();
+      if (!writing.hasFailed()) {
+        segments.discardPreallocated();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

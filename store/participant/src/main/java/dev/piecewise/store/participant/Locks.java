@@ -36,7 +36,7 @@ final class Locks {
     patrolsOfCourtesy = settings.patience().beforeRefusing() / 2;
   }
 
-  /** Whether a row with waiters has lost its last holder, so that they must go before newcomers. */
+  /** Whether the queue of a row with no holder has to move, before any newcomer takes the row. */
   boolean hasVacancy() {
     return vacancy;
   }
@@ -113,7 +113,7 @@ final class Locks {
       if (!committed) {
         lock.noteAbort();
       }
-      vacancy |= lock.holders.isEmpty() && !lock.waiters.isEmpty();
+
       stir(need.row(), lock);
     }
   }
@@ -271,6 +271,7 @@ final class Locks {
       locks.remove(row);
     } else if (!lock.waiters.isEmpty() || !lock.glances.isEmpty()) {
       stirred.add(row);
+      vacancy |= lock.holders.isEmpty();
     }
   }
 
