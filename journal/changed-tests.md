@@ -110,3 +110,13 @@ The judgements come from reading the changes; the review did not plant bugs to c
 | `OperatorTest` was deleted with `--accept-risk` | Its subject is gone. But it also showed that the invariant "no quorum would elect a log that lacks a commit" can fail, and no test or committed trace names that invariant now | A trace of a planted bug that breaks it |
 | `Vouching` was deleted | `replication.forced-restart*` demands the same progress of the new mechanism, but not replication's invariants before the restart. It was also the one check that is recorded as having found `reply-of-an-earlier-term` by search, so `benchmarks/data/bugs-runs.csv` credits a check that is gone | Search for that bug again. Its schedule still guards it |
 | `RollCallChecks` was deleted, and for some commits nothing replaced it | `placement.topology-sync` has the same bound of one node, and adds old disks. It does not demand that the exchange ends while one node is gone for good, as `placement.short-roll-call` did. Other checks demand that nodes end up informed, but the directory can see to that | Demand it with one node gone and no directory |
+
+# The changes since 7d67669
+
+An independent review read these three changes, up to d12206f. It did not plant bugs to confirm its judgements.
+
+| Change | Judgement |
+|---|---|
+| `VerbsTest` expects the field `orphaned` in `status` (695ea58, after it failed) | As strict. The test was out of date: c29fa97 added the field on purpose, [running.md](../docs/running.md) describes it, and the test still demands the exact list in order |
+| `DeterminismTest` exempts only classes named `Readdressed`, not every `Context` (6cf28a9) | Stricter, and it restores what 41b3f7e lost. One class has that name. The match is by simple name, so a second would be exempt too |
+| `StagesTest` was deleted with `Stages` (70f1678) | Nothing is lost. It showed that sorting kept each machine's order, and arrivals now pass through one FIFO queue. `ContextTest` still demands the order of local messages, though not during rounds |

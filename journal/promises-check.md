@@ -209,3 +209,26 @@ It caught the bug once the leader was idle, then paused and cut off, and resumed
 
 **Not covered:** power loss, wrong clocks, the end of retention, `recover`, two processes with one id, automatic repair, overload, large values, `SCAN`, RESP3, and the place of `TXN.STATUS` in a pipeline's order. Only four replies were `-INDOUBT`, so nearly all
 unknown outcomes came from broken connections and the client's timeouts. Floors and declines are held to bounds from overlapping requests. The audit's `stale-*-cut-off` faults were not run.
+
+## A fifth look, after rounds and preallocated log files
+
+An independent review checked d12206f, with the client and checker of the fourth look and with the audit. **It found no violation.** Each run was made once, on 8 cores of a busy machine.
+
+| Run | Faults | Work | Result |
+|---|---|---|---|
+| The fourth look's client, seeds 80101 and 80202, about 200 s each | 31, of the same kinds as there | 998,437 requests; 109,546 committed `TXN`s; 566,650 constraints from the order of connections | pass |
+| `audit --rate 4000 --crowds 2 --save-every 5000 --churn`, seed 86340597656400 | 17 of 14 kinds, with torn and flipped logs, and full, failing, slow and hung disks; 11 changes of placement | 1,489,910 operations. Each node with shards went through 53 to 78 segments, at least 15 of them preallocated | pass |
+| `audit --rate 4000 --save-every 1000000`, seed 96218827989368 | 17: kills, torn logs, full disks and failing syncs | 839,312 operations; 44 to 50 segments, at least 16 of them preallocated | pass |
+| `SharedLog` alone, with segments of 1 MiB | 192 kills. Of those, 109 left a preallocated file, 18 of them unfinished. We cut 33 short and filled 21 with random bytes | 2,243 segments | Every synced write was read back |
+
+Thread dumps during the first audit showed lanes and network threads waiting for rounds. One set of dumps under the separate client showed none, so only the audit is known to have run with rounds.
+
+The review also read the changes since 7d67669 to the runtime, participant, coordinator, placement, replication and `ConcurrentCalls`, and found no defect. Zeros cannot reach a live segment, because each step of
+preallocation checks the sequence, opens, writes and closes under the lock that `extend` holds while it renames. Every wait for a round has a time limit, and work is queued before the wake-up. A lane now handles
+arrivals strictly in order. That lock is not fair, so on a slow disk `extend` may wait for several steps, and a clean stop waits for the whole file. Both cost only time.
+
+In the second audit, the kill of one node stalled requests for 7 s and for 11 s. Each came within about 5 s of a disk fault on another node, which may still have been recovering; we did not trace it.
+In the first audit, the same fault stalled them for 94 ms.
+
+**Not covered:** real power loss, so nothing here shows what a device keeps of direct and buffered writes to one file. `recover` and the wait of a sole member were only read. Traces were not replayed again.
+The other gaps of the fourth look remain, and only one reply to the separate client was `-INDOUBT`.
