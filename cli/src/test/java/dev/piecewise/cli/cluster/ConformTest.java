@@ -119,7 +119,17 @@ class ConformTest {
     try {
       run(planted, "up", "--dir", dir(), "--shards=2", "--record=50%", "--port", Ports.freeFor(3))
           .succeeds();
-      Verb.run("bench", "--dir", dir(), "--rate=500", "--accounts=100", "--warm-up=1s", "--time=2s")
+      // The bug shows only in a read that arrives between a vote and its decision, which is rare.
+      Verb.run(
+              "bench",
+              "--dir",
+              dir(),
+              "--rate=500",
+              "--accounts=100",
+              "--warm-up=1s",
+              "--time=10s",
+              "--connection-use=pooled",
+              "--connections=8")
           .succeeds();
     } finally {
       Verb.run("down", "--dir", dir());
