@@ -3,6 +3,8 @@ package dev.piecewise.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.wire.Client;
+import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.TestCluster;
@@ -13,8 +15,10 @@ import dev.piecewise.cli.conform.ConformReport.Model;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -116,21 +120,14 @@ class ConformTest {
   @Test
   void aBugThatTheLedgersAuditMissesFailsASample() throws Exception {
     Overlay planted = plant("read-passes-a-prepared-write");
+    int port = Ports.freeFor(6);
     try {
-      run(planted, "up", "--dir", dir(), "--shards=2", "--record=50%", "--port", Ports.freeFor(3))
+      run(planted, "up", "--dir", dir(), "--nodes=6", "--shards=2", "--record=50%", "--port", port)
           .succeeds();
-      // The bug shows only in a read that arrives between a vote and its decision, which is rare.
-      Verb.run(
-              "bench",
-              "--dir",
-              dir(),
-              "--rate=500",
-              "--accounts=100",
-              "--warm-up=1s",
-              "--time=10s",
-              "--connection-use=pooled",
-              "--connections=8")
+      Verb.run("move", 1, "--to", "3,4,5", "--dir", dir()).succeeds();
+      Verb.run("bench", "--dir", dir(), "--rate=500", "--accounts=100", "--warm-up=1s", "--time=2s")
           .succeeds();
+      readPastAVoteThatIsTold(port);
     } finally {
       Verb.run("down", "--dir", dir());
     }
@@ -146,6 +143,26 @@ class ConformTest {
     Verb replay = run(planted, "replay", excerpt);
     assertThat(replay.exitCode()).isEqualTo(Exit.FAILED);
     assertThat(replay.out()).contains(failed.detail());
+  }
+
+  /**
+   * The ledger's reads meet such a vote only by chance. The key b is on shard 0, and a on shard 1.
+   */
+  private void readPastAVoteThatIsTold(int port) throws Exception {
+    var address = new InetSocketAddress("127.0.0.1", port);
+    try (var writer = new Client(address, Duration.ofSeconds(30));
+        var reader = new Client(address, Duration.ofSeconds(30))) {
+      assertThat(writer.call("MSET", "a", "1", "b", "1")).isEqualTo(new Reply.Status("OK"));
+      for (int node : List.of(3, 4, 5)) {
+        long pid = Long.parseLong(Files.readString(dir().resolve("node-" + node + ".pid")).strip());
+        ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+      }
+      assertThat(writer.call("TXN", "{b}undecided", "ADD", "b", "1", "ADD", "a", "1"))
+          .matches(reply -> reply.asksAgain() && !reply.refuses(), "is in doubt");
+      assertThat(reader.call("GET", "b"))
+          .as("a correct shard would wait")
+          .isEqualTo(new Reply.Bulk("1"));
+    }
   }
 
   private Path dir() {
