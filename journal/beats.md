@@ -1,5 +1,7 @@
 # Beats, stages, and what did not help
 
+Beats and stages have since been replaced by [rounds](rounds.md).
+
 **Problem.** At 20,000 uniform transfers a second a commit cost about 1,100 µs of CPU, and the floor allows 800. The profile had no peak. Timing each handler showed some 70 steps for a
 transfer, of 3 to 10 µs each, 80 KB of allocation, and four reads of RocksDB at 24 µs. All figures below are **single runs** of 8 to 50 s, on 12 processes and a quiet 32-core machine unless said.
 Its host was at times short of CPU, and the p99 of two like runs differed twofold, so only large differences mean anything.

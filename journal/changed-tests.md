@@ -120,3 +120,10 @@ An independent review read these three changes, up to d12206f. It did not plant 
 | `VerbsTest` expects the field `orphaned` in `status` (695ea58, after it failed) | As strict. The test was out of date: c29fa97 added the field on purpose, [running.md](../docs/running.md) describes it, and the test still demands the exact list in order |
 | `DeterminismTest` exempts only classes named `Readdressed`, not every `Context` (6cf28a9) | Stricter, and it restores what 41b3f7e lost. One class has that name. The match is by simple name, so a second would be exempt too |
 | `StagesTest` was deleted with `Stages` (70f1678) | Nothing is lost. It showed that sorting kept each machine's order, and arrivals now pass through one FIFO queue. `ContextTest` still demands the order of local messages, though not during rounds |
+
+## The planted read in `ConformTest`
+
+`aBugThatTheLedgersAuditMissesFailsASample` failed once at d12206f: `conform` passed a cluster with the planted bug. The test relied on a read of the ledger arriving between a vote and its decision.
+Outside the suite it caught the bug in 16 runs of 16, so chance is the likely cause, but that is not established. We first made the load five times as long (6c60d58). An independent review rejected that as less strict.
+The load has its old length again, on `bench`'s new default connections. The test now also kills the other shard, asserts that a read passes the undecided transaction, and only then demands that `conform` fails. A second independent review accepted that.
+The review also suspects that `down` can return before a node has released the lock on its recording. That is still open.

@@ -1,5 +1,7 @@
 # Speed against the first version and Ignite
 
+These figures are of d5f06d2 and earlier. [rounds.md](rounds.md) has later ones.
+
 **The floor of 40,000 transfers a second is missed.** With default settings the ledger holds 5,800 a second within the limits in every run, and 9,700 in one of three. It keeps up with 29,000, outside the limits, where the
 first version falls seconds behind at 10,000. One AMD EPYC virtual machine with 32 cores and nothing else running; 256 shards × 3 in 12 processes; Zipf 0.99. Every audit passed.
 
