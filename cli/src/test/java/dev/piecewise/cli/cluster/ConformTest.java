@@ -15,6 +15,7 @@ import dev.piecewise.cli.conform.ConformReport.Model;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -149,7 +150,7 @@ class ConformTest {
    * The ledger's reads meet such a vote only by chance. The key b is on shard 0, and a on shard 1.
    */
   private void readPastAVoteThatIsTold(int port) throws Exception {
-    var address = new InetSocketAddress("127.0.0.1", port);
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
     try (var writer = new Client(address, Duration.ofSeconds(30));
         var reader = new Client(address, Duration.ofSeconds(30))) {
       assertThat(writer.call("MSET", "a", "1", "b", "1")).isEqualTo(new Reply.Status("OK"));
