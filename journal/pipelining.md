@@ -80,3 +80,9 @@ One bug was planted against each order that remains, in `bugs/connection`. Each 
 
 The audit, in 12 s without faults, found six of the eight at first. It missed the two between a `TXN` and a plain write, which show only across
 keys and to another client. With a pipeline added for that, it found both, though `txn-passes-plain-write` in only one run of two.
+
+## Reads of one key on one connection
+
+A read must follow an earlier read of its key, so a hot key's reads would take a round trip each. Equal reads that may start together therefore share one request.
+We also considered sending them all at once and giving each the newest answer. That needs a version with every read, and was not built. We first let reads wait in the same admission
+queue as their connection's transfers, and they fell ever further behind: see [rounds.md](rounds.md).

@@ -3,7 +3,7 @@
 **The floor of 100,000 commits a second at 180 µs each is missed.** This entry covers the first steps towards it. They shorten waits, and hardly change the CPU that a commit costs.
 The participant, the table and the codec have not been redesigned, and neither has admission control, which is now [the first limit](#a-stall-can-still-feed-itself).
 
-All runs have 256 shards × 3 in 12 processes, Zipf 0.99, a million accounts and 128 shared connections, unless they say otherwise. The audit passed in every run that is reported.
+All runs have 256 shards × 3 in 12 processes, Zipf 0.99, a million accounts and 128 shared connections, unless they say otherwise. The audit passed wherever we looked at it; we did not record its verdict for the six runs at 42,000 a second under "Smaller decisions".
 We used two otherwise idle virtual machines with 32 cores. On the **Xeon** a commit costs about 450 µs at 40,000 a second. The **EPYC** is slower for this work, and its host sometimes took CPU away, so
 figures from the two must not be compared. **Choices between options rest on single runs**, in which a p99 can differ twofold by chance.
 
@@ -42,7 +42,7 @@ Other single runs on the EPYC at d12206f, beside the older figures of [speed.md]
 
 ## How the threads are paced
 
-A profile at 15,000 a second gave about a third of the CPU to syncs and wake-ups. Each message also waited for up to three unrelated timers on each hop.
+A profile at 15,000 a second, taken while the machine was busy with other work, gave about a third of the CPU to syncs and wake-ups. Each message also waited for up to three unrelated timers on each hop.
 Commit a1d84dd has the first four options behind system properties, and 70f1678 removed the losers.
 
 | Option | EPYC at 20,000: p50 / p99, CPU µs | Xeon at 40,000 |
