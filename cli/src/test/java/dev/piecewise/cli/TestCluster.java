@@ -120,7 +120,7 @@ public final class TestCluster implements AutoCloseable {
     uninterrupted(
         () ->
             assertThat(cluster.await(PATIENCE, condition))
-                .as(() -> "waiting until " + what + "\n" + run("status").out() + logs())
+                .as(() -> "waiting until " + what + "\n" + describe())
                 .isPresent());
   }
 
@@ -129,6 +129,11 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     killAll();
     assertThat(logs()).doesNotContain(" ERROR ", "Exception in thread");
+  }
+
+  /** What {@code status} says, and every node's log, for the message of a failure. */
+  public String describe() {
+    return run("status").out() + logs();
   }
 
   private String logs() {

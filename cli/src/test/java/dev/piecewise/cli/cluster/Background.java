@@ -16,10 +16,12 @@ final class Background implements AutoCloseable {
   private static final int TRANSFERS_PER_SECOND = 500;
   private static final int ENOUGH_COMMITS = 500;
 
+  private final TestCluster cluster;
   private final Ledger ledger;
   private final Load load;
 
   Background(TestCluster cluster) throws IOException, InterruptedException {
+    this.cluster = cluster;
     ledger = new Ledger(cluster.forClients(), ACCOUNTS, Ledger.ZIPF, 1);
     ledger.openAccounts();
     load = ledger.offer(Traffic.light(TRANSFERS_PER_SECOND, Duration.ofHours(1)));
@@ -36,7 +38,9 @@ final class Background implements AutoCloseable {
     while (acknowledged() < goal && System.nanoTime() < deadlineNanos) {
       Thread.sleep(20);
     }
-    assertThat(acknowledged()).as("acknowledged transfers").isGreaterThanOrEqualTo(goal);
+    assertThat(acknowledged())
+        .as(() -> "acknowledged transfers\n" + cluster.describe())
+        .isGreaterThanOrEqualTo(goal);
   }
 
   /** Stops the load, and demands that the cluster hold exactly what its clients were told. */

@@ -159,12 +159,24 @@ final class Peer {
     }
     channel.closeFuture().addListener(_ -> closed(channel));
     heardOn(channel);
+    sendWaiting();
+  }
+
+  private void sendWaiting() {
     waiting.forEach(this::send);
     waiting.clear();
     flush();
   }
 
   void heardOn(Channel channel) {
+    // A peer that is answered on the older connection never dials again, and this node may be
+    // unable to, if it has a wrong address.
+    if (current == null && channel.equals(previous)) {
+      current = previous;
+      previous = null;
+      sendWaiting();
+    }
+
     if (channel.equals(current)) {
       if (unansweredTicks > 0) {
         patience.answeredWithin(unansweredTicks);

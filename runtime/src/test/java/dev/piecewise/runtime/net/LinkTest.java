@@ -72,6 +72,29 @@ class LinkTest implements Network.Listener {
     }
   }
 
+  /** The peer's pings are answered on the older connection, so it has no reason to dial again. */
+  @Test
+  void aPeerThatCannotBeDialledIsReachedOnItsOlderConnectionOnceTheNewerCloses() throws Exception {
+    try (var older = new Socket(address.getAddress(), address.getPort())) {
+      older.setSoTimeout(1000 * Link.SWEEP_SECONDS / 2);
+      older.getOutputStream().write(HELLO);
+      older.getInputStream().skipNBytes(HELLO.length);
+      say(HELLO, new byte[0]);
+      assertThat(suspected.poll(60, SECONDS)).isEqualTo(1);
+
+      older.getOutputStream().write(frameOf(CODEC.encode(GREETING)));
+      assertThat(received.poll(60, SECONDS)).isEqualTo(GREETING);
+      var answer = new Envelope(FACE.at(1), "answer");
+      Outbox outbox = network.newOutbox();
+      outbox.add(answer);
+      outbox.flush();
+
+      byte[] expected = frameOf(CODEC.encode(answer));
+      assertThat(older.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+      assertThat(network.isSuspected(1)).isFalse();
+    }
+  }
+
   @Test
   void aWrongHelloGetsNoAnswerAndDeliversNothing() throws IOException {
     ByteBuf newer = new Hello("cluster", 1, 0).toFrame().setInt(9, Hello.FORMAT_VERSION + 1);
