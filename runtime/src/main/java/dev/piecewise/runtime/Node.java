@@ -196,6 +196,17 @@ public final class Node implements AutoCloseable {
     return result;
   }
 
+  /**
+   * The same look, at once, for a caller that is on the machine's own thread, as a client's socket
+   * is. Empty on any other thread, and if no machine of this type runs there.
+   */
+  public <T> Optional<T> inspectNow(Ref<?> machine, Class<T> type) {
+    Cell cell = directory.find(machine);
+    return cell != null && cell.lane.executor.inEventLoop()
+        ? Optional.ofNullable(cell.machine()).filter(type::isInstance).map(type::cast)
+        : Optional.empty();
+  }
+
   /** For client sockets, which then need no hop to reach the machines on their loop. */
   public EventLoopGroup eventLoops() {
     return lanes.eventLoops();

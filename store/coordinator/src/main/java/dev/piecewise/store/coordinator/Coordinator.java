@@ -3,6 +3,7 @@ package dev.piecewise.store.coordinator;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -23,15 +24,15 @@ public final class Coordinator implements Machine<Object> {
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts = new Attempts();
-  private final Gate gate;
+  private final AdmissionControl admission;
   private final Jobs jobs;
   private boolean ticking;
 
   public Coordinator(ShardMap map, Settings settings) {
     this.settings = settings;
     this.routes = new Routes(map, settings);
-    this.gate = new Gate(routes, settings);
-    this.jobs = new Jobs(routes, attempts, gate, settings);
+    this.admission = new AdmissionControl(routes, settings);
+    this.jobs = new Jobs(routes, attempts, admission, settings);
   }
 
   /**
@@ -46,6 +47,14 @@ public final class Coordinator implements Machine<Object> {
     return jobs.size();
   }
 
+  /**
+   * How many unanswered requests a client can usefully have, which is limited only while its load
+   * is being shed. It is advice, by which a caller can refuse the others more cheaply.
+   */
+  public int mostUnansweredFor(Ref<Store.Reply> client) {
+    return admission.mostUnansweredFor(client);
+  }
+
   /** What it has been told of where the shards are. */
   public ShardMap map() {
     return routes.map();
@@ -53,7 +62,7 @@ public final class Coordinator implements Machine<Object> {
 
   /** Whether it has no work in hand, counts none, and has stopped its timer. */
   public boolean isAtRest() {
-    return !ticking && jobs.isAtRest() && gate.isAtRest();
+    return !ticking && jobs.isAtRest() && admission.isAtRest();
   }
 
   @Override
@@ -72,14 +81,14 @@ public final class Coordinator implements Machine<Object> {
     ticking = false;
     routes.tick(context);
     jobs.tick(context);
-    gate.tick(context);
+    admission.tick(context);
     moveOn(context);
   }
 
   private void offer(Store.Request request, Context context) {
-    Pass pass = gate.offer(request, context);
-    if (pass != null) {
-      jobs.admit(pass, context);
+    OpenRequest open = admission.offer(request, context);
+    if (open != null) {
+      jobs.admit(open, context);
     }
   }
 
@@ -98,7 +107,7 @@ public final class Coordinator implements Machine<Object> {
           context.mark("found a leader");
           jobs.resendTo(hint.shard(), context);
         }
-        gate.heardOf(hint.shard(), context);
+        admission.heardOf(hint.shard(), context);
       }
     }
   }
@@ -114,10 +123,10 @@ public final class Coordinator implements Machine<Object> {
 
   /** Follows every input: begins whatever there is room for now, and ticks while there is work. */
   private void moveOn(Context context) {
-    for (Pass pass = gate.next(context); pass != null; pass = gate.next(context)) {
-      jobs.admit(pass, context);
+    for (OpenRequest open = admission.next(context); open != null; open = admission.next(context)) {
+      jobs.admit(open, context);
     }
-    boolean busy = jobs.size() > 0 || gate.needsTicks() || routes.needTicks();
+    boolean busy = jobs.size() > 0 || admission.needsTicks() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());
     } else if (ticking && !busy) {

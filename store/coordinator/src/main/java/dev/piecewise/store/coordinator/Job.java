@@ -6,7 +6,7 @@ import dev.piecewise.store.contracts.shard.Age;
 final class Job {
   static final int NO_SLOT = -1;
 
-  final Pass pass;
+  final OpenRequest open;
   final Errand errand;
 
   /** The same for every attempt, so that a job which keeps losing conflicts comes to win them. */
@@ -33,8 +33,8 @@ final class Job {
   /** While parked: a slot whose route must be open first, or none if it waits for a tick. */
   int awaitedSlot = NO_SLOT;
 
-  Job(Pass pass, Errand errand, Age age) {
-    this.pass = pass;
+  Job(OpenRequest open, Errand errand, Age age) {
+    this.open = open;
     this.errand = errand;
     this.age = age;
   }

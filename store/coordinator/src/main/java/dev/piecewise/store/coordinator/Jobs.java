@@ -27,18 +27,18 @@ final class Jobs {
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts;
-  private final Gate gate;
+  private final AdmissionControl admission;
 
   /** By the number of the round's attempt. */
   private final Map<Long, Job> running = new LinkedHashMap<>();
 
   private final List<Job> parked = new ArrayList<>();
 
-  private int parkedSeats;
+  private int parkedWeight;
   private long resultBytes;
 
-  Jobs(Routes routes, Attempts attempts, Gate gate, Settings settings) {
-    this.gate = gate;
+  Jobs(Routes routes, Attempts attempts, AdmissionControl admission, Settings settings) {
+    this.admission = admission;
     this.attempts = attempts;
     this.routes = routes;
     this.settings = settings;
@@ -49,18 +49,15 @@ final class Jobs {
   }
 
   boolean isAtRest() {
-    return size() == 0 && parkedSeats == 0 && resultBytes == 0;
+    return size() == 0 && parkedWeight == 0 && resultBytes == 0;
   }
 
-  void admit(Pass pass, Context context) {
-    Errand errand =
-        pass.job != null ? pass.job.errand : Errand.of(pass.request.command(), settings);
-    // What has waited for a shard may have been resent meanwhile.
-    if (pass.wary || pass.ticks >= Copies.NEARLY_RESENT_TICKS) {
+  void admit(OpenRequest open, Context context) {
+    Errand errand = Errand.of(open.request.command(), settings);
+    if (admission.clientsResend()) {
       errand.expectTwin();
     }
-    pass.job = new Job(pass, errand, attempts.age(context));
-    start(pass.job, context);
+    start(new Job(open, errand, attempts.age(context)), context);
   }
 
   private void start(Job job, Context context) {
@@ -74,14 +71,14 @@ final class Jobs {
     List<Round.Call> calls = round.unanswered();
     for (Round.Call call : calls) {
       Route route = routes.of(call.slot());
-      boolean hopeless = routes.isCutOff() && !job.pass.request.patient();
+      boolean hopeless = routes.isCutOff() && !job.open.request.patient();
       if (hopeless) {
         // If this shard can be reached after all, its answer ends the refusals.
         routes.noteSilence(call.slot(), context);
       }
       if (hopeless
           || route.isDown()
-          || (!route.isOpen() && parkedSeats >= settings.door().seats())) {
+          || (!route.isOpen() && parkedWeight >= settings.admission().admittedWeight())) {
         context.mark("refused: shard is down");
         giveUp(job, false, context);
         return;
@@ -99,7 +96,7 @@ final class Jobs {
     }
     attempts.used(attempt);
     job.round = round;
-    job.askedAtMillis = gate.nowMillis(context);
+    job.askedAtMillis = admission.nowMillis(context);
     job.roundTicks = 0;
     running.put(attempt.number(), job);
     send(calls, context);
@@ -113,7 +110,7 @@ final class Jobs {
     routes.heard();
     Optional<Shard.Reply> whole = job.round.hear(reply, routes, context);
     if (reply instanceof Shard.Voted voted) {
-      tellGate(job, voted, context);
+      tellAdmission(job, voted, context);
       // A read is answered whatever its stamp.
       if (job.round instanceof Ballot || job.round.isStampCheck()) {
         attempts.voted();
@@ -127,12 +124,13 @@ final class Jobs {
   }
 
   /** After a refusal or a look for a twin, the shard's real work is still to come. */
-  private void tellGate(Job job, Shard.Voted voted, Context context) {
+  private void tellAdmission(Job job, Shard.Voted voted, Context context) {
     if (voted.vote() instanceof Vote.Known) {
-      gate.expectCopies();
+      admission.metResend();
     }
     if (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary()) {
-      gate.heard(job.pass, voted.slot(), job.askedAtMillis, job.round instanceof Ballot, context);
+      admission.voted(
+          job.open, voted.slot(), job.askedAtMillis, job.round instanceof Ballot, context);
     }
   }
 
@@ -141,7 +139,7 @@ final class Jobs {
     long more = job.round.resultBytes() - job.resultBytes;
     job.resultBytes += more;
     resultBytes += more;
-    if (more > LIGHT_RESULT_BYTES && resultBytes > settings.door().resultBytes()) {
+    if (more > LIGHT_RESULT_BYTES && resultBytes > settings.admission().resultBytes()) {
       context.mark("dropped a round that read too much");
       giveUp(job, endRound(job).mayWrite(), context);
     }
@@ -167,15 +165,7 @@ final class Jobs {
       job.ticks = job.errand.isWary() ? job.ticks : 0;
       job.errand
           .learn(reply)
-          .ifPresentOrElse(answer -> answer(job, answer, context), () -> goOn(job, context));
-    }
-  }
-
-  private void goOn(Job job, Context context) {
-    if (!job.pass.looking) {
-      start(job, context);
-    } else if (gate.offerAgain(job.pass, context) != null) {
-      admit(job.pass, context);
+          .ifPresentOrElse(answer -> answer(job, answer, context), () -> start(job, context));
     }
   }
 
@@ -199,15 +189,13 @@ final class Jobs {
   private void tick(Job job, Context context) {
     job.ticks++;
     job.roundTicks++;
-    if (job.ticks >= Copies.NEARLY_RESENT_TICKS) {
-      gate.expectCopies();
-    }
+
     int overdueTicks = job.ticks - settings.patienceTicks();
     if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
       giveUp(job, endRound(job).mayWrite(), context);
     } else if (overdueTicks == 0) {
       withdraw(job, context);
-    } else if (job.roundTicks >= settings.quietTicks() + 2 * gate.delayTicks()) {
+    } else if (job.roundTicks >= settings.quietTicks() + 2 * admission.delayTicks()) {
       // When every answer is slow, silence says less, and asking again would only add to the work.
       chase(job, context);
     }
@@ -216,16 +204,16 @@ final class Jobs {
   private void chase(Job job, Context context) {
     if (job.errand.isWary()) {
       // It waits for its twin, which has places of its own.
-      gate.leave(job.pass);
-    } else if (job.roundTicks >= settings.resendTicks() + 2 * gate.delayTicks()) {
-      gate.overdue(job.pass);
+      admission.release(job.open);
+    } else if (job.roundTicks >= settings.resendTicks() + 2 * admission.delayTicks()) {
+      admission.overdue(job.open);
     }
     List<Round.Call> calls = job.round.unanswered();
     int periods = job.roundTicks / settings.resendTicks();
     boolean due = job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1;
     for (Round.Call call : calls) {
       Route route = routes.of(call.slot());
-      if (gate.hears(route) && periods < TRUSTING_PERIODS) {
+      if (routes.responsive.include(route.leaderNode()) && periods < TRUSTING_PERIODS) {
         continue;
       }
       routes.noteSilence(call.slot(), context);
@@ -240,8 +228,8 @@ final class Jobs {
 
   /** What waits for a shard without a leader must not keep out the work for the others. */
   private void standAsideIfAway(Job job, int slot) {
-    if (routes.of(slot).isSoughtFor(settings.quietTicks() + 2 * gate.delayTicks())) {
-      gate.leave(job.pass);
+    if (routes.of(slot).isSoughtFor(settings.quietTicks() + 2 * admission.delayTicks())) {
+      admission.release(job.open);
     }
   }
 
@@ -251,7 +239,7 @@ final class Jobs {
       for (Round.Call call : job.round.unanswered()) {
         Route route = routes.of(call.slot());
         if (route.shard() == shard) {
-          job.askedAtMillis = gate.nowMillis(context);
+          job.askedAtMillis = admission.nowMillis(context);
           route.send(call.request(), context);
         }
       }
@@ -294,7 +282,7 @@ final class Jobs {
   private void park(Job job, int awaitedSlot) {
     job.awaitedSlot = awaitedSlot;
     parked.add(job);
-    parkedSeats += job.pass.seats;
+    parkedWeight += job.open.weight;
   }
 
   private void startParked(Context context) {
@@ -303,7 +291,7 @@ final class Jobs {
     for (Job job : waiting) {
       if (job.ticks >= settings.patienceTicks() || hasWaited(job)) {
         job.awaitedSlot = Job.NO_SLOT;
-        parkedSeats -= job.pass.seats;
+        parkedWeight -= job.open.weight;
         start(job, context);
       } else {
         standAsideIfAway(job, job.awaitedSlot);
@@ -343,7 +331,7 @@ final class Jobs {
 
   private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
-    gate.leave(job.pass);
-    context.send(job.pass.request.client(), new Store.Reply(job.pass.request.tag(), answer));
+    admission.release(job.open);
+    context.send(job.open.request.client(), new Store.Reply(job.open.request.tag(), answer));
   }
 }

@@ -11,6 +11,8 @@ import java.util.TreeSet;
 
 /** The newest shard map that a coordinator has seen, with a {@link Route} to each shard. */
 final class Routes {
+  final ResponsiveNodes responsive = new ResponsiveNodes();
+
   private final Settings settings;
   private final Map<Integer, Route> byShard = new HashMap<>();
 
@@ -95,6 +97,7 @@ final class Routes {
   }
 
   void tick(Context context) {
+    responsive.tick();
     troubled.forEach(shard -> byShard.get(shard).tick(context));
     troubled.removeIf(shard -> !byShard.get(shard).needsTicks());
     deafTicks = troubled.isEmpty() ? 0 : Math.min(deafTicks, settings.downTicks()) + 1;

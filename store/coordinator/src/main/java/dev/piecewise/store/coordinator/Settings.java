@@ -16,7 +16,7 @@ import java.time.Duration;
  */
 public record Settings(
     Duration tick,
-    Door door,
+    Admission admission,
     int eagerRetries,
     int quietTicks,
     int resendTicks,
@@ -26,35 +26,39 @@ public record Settings(
     int pageKeys) {
 
   /**
-   * How much work is let in. Memory is counted in seats: one for a small request, and more for one
-   * that is wide or heavy.
+   * How much work is admitted. Memory is counted by {@link OpenRequest#weight}.
    *
-   * @param seats the most that may be under way, and the most that may wait for a shard's leader
-   * @param leastRequests the main window never shrinks below this
-   * @param firstForAShard how wide a shard's window is at first; 0 if shards have none, and no
-   *     window moves
-   * @param waitingSeats requests that would make the queues longer are answered {@code TryAgain}
+   * @param admittedWeight the most that may be under way, and the most that may wait for a shard's
+   *     leader
+   * @param leastRequests the limit for the whole cluster never falls below this
+   * @param firstForAShard a shard's limit at first; 0 if shards have none, and no limit moves
+   * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}
    * @param resultBytes the most that unfinished rounds may have read between them
-   * @param slackMillis how much later than twice their best answers may come
-   * @param periodTicks how often a queue is measured
-   * @param growingPeriods a queue that grows for so many is no burst, and is cut short
-   * @param holdTicks how long a request that is not patient then waits, at least
+   * @param slackMillis how much later than twice their best votes may come. A hot key's wait is
+   *     several votes long, and holds up every later reply on its connection, so this has to be
+   *     small
    */
-  public record Door(
-      int seats,
+  public record Admission(
+      int admittedWeight,
       int leastRequests,
       int firstForAShard,
-      int waitingSeats,
+      int waitingWeight,
       long resultBytes,
       int slackMillis,
-      int periodTicks,
-      int growingPeriods,
-      int holdTicks) {
-    static final Door PRODUCTION = new Door(8_192, 16, 4, 65_536, 64 << 20, 25, 10, 3, 2);
+      Shedding shedding) {
+    static final Admission PRODUCTION =
+        new Admission(
+            8_192,
+            Integer.getInteger("least", 16),
+            Integer.getInteger("first", 4),
+            65_536,
+            64 << 20,
+            Integer.getInteger("slack", 8),
+            new Shedding(30, Integer.getInteger("onset", 15), Integer.getInteger("hold", 2), 100));
 
-    /** So many seats, and no queue. */
-    public static Door fixed(int seats) {
-      return new Door(seats, seats, 0, 0, PRODUCTION.resultBytes, 0, 1, 1, 1);
+    /** A fixed limit, and no queue. */
+    public static Admission fixed(int weight) {
+      return new Admission(weight, weight, 0, 0, PRODUCTION.resultBytes, 0, Shedding.NEVER);
     }
 
     boolean adapts() {
@@ -62,8 +66,20 @@ public record Settings(
     }
   }
 
+  /**
+   * When an {@link AdmissionQueue} sheds load.
+   *
+   * @param longTicks a wait from which on the queue must not grow
+   * @param longTicksWithResends the same while clients are resending, which makes any wait costly
+   * @param waitTicks how long a request that is not patient may wait while its client is shed
+   * @param calmTicks for how long nothing must be refused before a client is no longer shed
+   */
+  public record Shedding(int longTicks, int longTicksWithResends, int waitTicks, int calmTicks) {
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 0);
+  }
+
   /** Patient enough that a client does not notice a change of leader. */
   public static Settings production() {
-    return new Settings(Duration.ofMillis(10), Door.PRODUCTION, 4, 3, 10, 200, 400, 100, 1000);
+    return new Settings(Duration.ofMillis(10), Admission.PRODUCTION, 4, 3, 10, 200, 400, 100, 1000);
   }
 }

@@ -183,7 +183,7 @@ class CoordinatorTest {
 
   @Test
   void requestsThatWaitForOneKeyDoNotShutItsShardForLong() {
-    for (int count = 0; count <= Rig.SETTINGS.door().firstForAShard(); count++) {
+    for (int count = 0; count <= Rig.SETTINGS.admission().firstForAShard(); count++) {
       rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));
     }
     int before = rig.sent(Shard.Read.class).size();

@@ -153,7 +153,7 @@ public final class CoordinatorChecks implements Suite {
             .with(Coordinators.QUEUEING)
             .refinement("refines.gate")
             .reachesMark(
-                COMMITTED, "waited at the gate", "refused: overload", "refused: too much work")
+                COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
             .search(Search.exhaustive(TIGHT.timers(1))),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
@@ -161,8 +161,14 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
-            .reachesMark("looked before it queued")
             .search(Search.deep(LOOSE, 1000, 400)),
+        Scene.large(Workload.ledger())
+            .with(Coordinators.CROWDED)
+            .refinement("refines.crowded")
+            .clockReadings(0, 10, 100, 500)
+            .reachesMark(
+                COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .search(Search.deep(LOOSE, 500, 300)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .progress("progress.crowded")

@@ -20,23 +20,24 @@ public final class Coordinators {
 
   /** Withdraws at the first tick, and is in doubt at the second. */
   public static final Settings HASTY =
-      new Settings(TICK, Settings.Door.fixed(2), 0, 1, 1, 1, 1, 1, 9);
+      new Settings(TICK, Settings.Admission.fixed(2), 0, 1, 1, 1, 1, 1, 9);
 
   /** The same, but it retries one conflict. */
-  static final Settings RETRYING = new Settings(TICK, Settings.Door.fixed(2), 1, 1, 1, 1, 1, 1, 9);
+  static final Settings RETRYING =
+      new Settings(TICK, Settings.Admission.fixed(2), 1, 1, 1, 1, 1, 1, 9);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
   public static final Settings PATIENT =
-      new Settings(TICK, Settings.Door.fixed(4), 2, 1, 1, 3, 5, 2, 9);
+      new Settings(TICK, Settings.Admission.fixed(4), 2, 1, 1, 3, 5, 2, 9);
 
   /**
-   * Patient, behind a gate that narrows to a seat at the first late answer, and soon refuses. Its
+   * Patient, with a limit that falls to one request at the first late answer, and soon refuses. Its
    * tick is short, so that a late answer makes it wait for many.
    */
   static final Settings CROWDED =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Door(2, 1, 1, 4, 1 << 20, 0, 1, 1, 1),
+          new Settings.Admission(2, 1, 1, 4, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 2)),
           2,
           1,
           1,
@@ -45,13 +46,22 @@ public final class Coordinators {
           2,
           9);
 
-  /** Hasty, with one seat and room for one to wait. */
+  /** Hasty, with one request under way and room for one to wait. */
   static final Settings QUEUEING =
-      new Settings(TICK, new Settings.Door(1, 1, 0, 1, 1 << 20, 0, 1, 1, 1), 0, 1, 1, 1, 1, 1, 9);
+      new Settings(
+          TICK,
+          new Settings.Admission(1, 1, 0, 1, 1 << 20, 0, Settings.Shedding.NEVER),
+          0,
+          1,
+          1,
+          1,
+          1,
+          1,
+          9);
 
   /** Has room for all that a check asks, and retries every conflict at once. */
   public static final Settings EAGER =
-      new Settings(TICK, Settings.Door.fixed(64), 1_000, 1, 1, 3, 5, 2, 2);
+      new Settings(TICK, Settings.Admission.fixed(64), 1_000, 1, 1, 3, 5, 2, 2);
 
   private Coordinators() {}
 

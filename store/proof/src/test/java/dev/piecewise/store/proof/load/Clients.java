@@ -146,7 +146,7 @@ final class Clients {
       if (owed[node]++ == 0) {
         quietSinceMicros[node] = processors.nowMicros;
       }
-      connection.post(new Line.Calls(List.of(wish.call), false), 0);
+      connection.post(new Line.Calls(List.of(wish.call)), 0);
       retry(attempt, SILENCE_MICROS);
     }
 

@@ -9,6 +9,11 @@ import java.util.List;
 
 /** One command from a client, reduced to what decides its order and its effect. */
 public sealed interface Call extends Parsed {
+  /** Whether it is a TXN or a read, which need not wait for all earlier calls. */
+  default boolean mayOverlap() {
+    return this instanceof Concurrent || (this instanceof Data data && data.isRead());
+  }
+
   /** GET, SET and their like: operations that run together. */
   record Data(List<Op> ops, Shape shape) implements Call {
     /**

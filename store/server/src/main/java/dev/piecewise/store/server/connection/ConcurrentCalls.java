@@ -76,10 +76,6 @@ final class ConcurrentCalls {
     readWindow = Math.min(FIRST_READ_WINDOW, settings.concurrentReads());
   }
 
-  static boolean mayOverlap(Call call) {
-    return call instanceof Call.Concurrent || (call instanceof Call.Data data && data.isRead());
-  }
-
   long size() {
     return next - first;
   }

@@ -45,7 +45,6 @@ public final class Connection implements Machine<Object> {
   private Job job;
 
   private boolean jobAwaitsAnswer;
-  private boolean patient;
 
   public Connection(
       Ref<Line.Output> socket, Ref<Store.Request> coordinator, ConnectionSettings settings) {
@@ -59,10 +58,7 @@ public final class Connection implements Machine<Object> {
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
-      case Line.Calls calls -> {
-        waiting.addAll(calls.calls());
-        patient = calls.patient();
-      }
+      case Line.Calls(List<Call> calls) -> waiting.addAll(calls);
       case Line.Room _ -> outbox.gotRoom();
       case Store.Reply(long tag, Answer answer) when tag != JOB_TAG ->
           concurrent.finish(tag, answer, context);
@@ -102,17 +98,15 @@ public final class Connection implements Machine<Object> {
   }
 
   private boolean mayBeginNext() {
-    boolean alongside = ConcurrentCalls.mayOverlap(waiting.peekFirst());
-    // A patient client's calls wait here, and a hasty one's where they can be refused.
-    int most = patient ? settings.patientCalls() : settings.concurrentCalls();
-    return !waiting.isEmpty() && concurrent.size() < (alongside ? most : 1);
+    return !waiting.isEmpty()
+        && concurrent.size() < (waiting.getFirst().mayOverlap() ? settings.concurrentCalls() : 1);
   }
 
   private void begin(Call call, Context context) {
     switch (call) {
       case Call.Concurrent transaction -> {
         ConcurrentCalls.Request request = concurrent.addTransaction(transaction);
-        ask(request.tag(), request.command(), patient, context);
+        ask(request.tag(), request.command(), false, context);
       }
       case Call.Data data when data.isRead() -> concurrent.addRead(data);
       case Call.Data data -> job = breadth.begin(data, waiting, context);
@@ -180,7 +174,11 @@ public final class Connection implements Machine<Object> {
     }
   }
 
-  private void ask(long tag, Command command, boolean waits, Context context) {
-    context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, waits));
+  /**
+   * Only TXN calls are not patient: a connection has few of the others open, and stock clients do
+   * not resend them.
+   */
+  private void ask(long tag, Command command, boolean patient, Context context) {
+    context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, patient));
   }
 }

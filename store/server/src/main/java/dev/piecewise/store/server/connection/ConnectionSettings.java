@@ -11,7 +11,6 @@ import java.time.Duration;
  * @param firstBatchSlots how many it may span at first
  * @param slowBatch a batch that takes this long lowers the limit on slots
  * @param concurrentCalls how many TXN calls and reads may be begun and not yet replied to
- * @param patientCalls the same for a client that would rather wait than be refused
  * @param concurrentReads how many requests for reads may be open
  * @param replyBytes after this much of replies, the connection asks the socket for room
  * @param spareGuesses how often other clients may overturn what an EXEC guessed of its MSETNX
@@ -24,11 +23,18 @@ public record ConnectionSettings(
     int firstBatchSlots,
     Duration slowBatch,
     int concurrentCalls,
-    int patientCalls,
     int concurrentReads,
     int replyBytes,
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
       new ConnectionSettings(
-          256, 1 << 20, 8, 16, Duration.ofMillis(30), 8_192, 128, 128, 1 << 20, 16);
+          256,
+          1 << 20,
+          8,
+          16,
+          Duration.ofMillis(30),
+          Integer.getInteger("calls", 2_048),
+          128,
+          1 << 20,
+          16);
 }

@@ -18,12 +18,7 @@ public final class Line {
 
   public sealed interface Input {}
 
-  /**
-   * @param patient whether the client seems to prefer waiting to a refusal of its TXN calls. All
-   *     other calls are patient, since a connection has at most {@link
-   *     ConnectionSettings#concurrentReads} of them open
-   */
-  public record Calls(List<Call> calls, boolean patient) implements Input {}
+  public record Calls(List<Call> calls) implements Input {}
 
   /** Answers {@link AwaitRoom}. */
   public record Room() implements Input {}

@@ -18,7 +18,18 @@ final class Backlog {
   /** More than MULTI and WATCH ever keep. */
   private static final long MAX_KEPT_BYTES = 2L * Limits.TRANSACTION_BYTES;
 
-  private record Entry(Parsed request, long bytes) {}
+  private static final class Entry {
+    final Parsed request;
+    final long bytes;
+
+    /** How many requests came straight after it, and were refused. */
+    int refusalsAfter;
+
+    Entry(Parsed request, long bytes) {
+      this.request = request;
+      this.bytes = bytes;
+    }
+  }
 
   private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
   private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
@@ -27,9 +38,56 @@ final class Backlog {
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
 
+  /** The requests that were refused, and those of them that no earlier reply holds up. */
+  private int refusals;
+
+  private int refusalsDue;
+
+  /**
+   * Whether the last request is queued for an EXEC, which would run without it if it were refused.
+   */
+  private boolean insideMulti;
+
+  /**
+   * Refuses a TXN or a read if too many requests are unanswered, and returns whether it did.
+   * Clients that resend can offer many times what a cluster commits. If all of that were kept until
+   * earlier replies had left, the collector's pauses alone would keep the overload going. A refusal
+   * is only a count.
+   */
+  boolean shed(Parsed request, int mostUnanswered) {
+    if (size() < mostUnanswered
+        || insideMulti
+        || !(request instanceof Call call && call.mayOverlap())) {
+      return false;
+    }
+    refusals++;
+    Entry last = withSocket.isEmpty() ? withConnection.peekLast() : withSocket.getLast();
+    if (last == null) {
+      refusalsDue++;
+    } else {
+      last.refusalsAfter++;
+    }
+    return true;
+  }
+
+  boolean hasRefusalsDue() {
+    return refusalsDue > 0;
+  }
+
+  /** How many refusals are the next replies. They must be written before any other. */
+  int takeRefusals() {
+    int due = refusalsDue;
+    refusals -= due;
+    refusalsDue = 0;
+    return due;
+  }
+
   void add(Parsed request, long weight) {
     withSocket.add(new Entry(request, weight));
     bytes += weight;
+    if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
+      insideMulti = control == Call.Control.MULTI;
+    }
   }
 
   /** The calls to pass on now: those before the first request that is for the socket itself. */
@@ -38,7 +96,7 @@ final class Backlog {
       return List.of();
     }
     var calls = new ArrayList<Call>(withSocket.size());
-    while (!withSocket.isEmpty() && withSocket.getFirst().request() instanceof Call call) {
+    while (!withSocket.isEmpty() && withSocket.getFirst().request instanceof Call call) {
       calls.add(call);
       withConnection.add(withSocket.removeFirst());
     }
@@ -47,18 +105,17 @@ final class Backlog {
 
   /** The oldest request if the connection is not the one to answer it, or else null. */
   Parsed socketsTurn() {
-    return withConnection.isEmpty() && !withSocket.isEmpty()
-        ? withSocket.getFirst().request()
-        : null;
+    return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
   }
 
   /** Notes the reply to the oldest request. */
   void answered(Reply reply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
-    bytes -= entry.bytes();
-    if (reply.equals(Reply.QUEUED) || entry.request() instanceof Call.Watch) {
-      keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes());
-    } else if (entry.request() instanceof Call.Control control && releases(control, reply)) {
+    bytes -= entry.bytes;
+    refusalsDue += entry.refusalsAfter;
+    if (reply.equals(Reply.QUEUED) || entry.request instanceof Call.Watch) {
+      keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
+    } else if (entry.request instanceof Call.Control control && releases(control, reply)) {
       keptBytes = 0;
     }
   }
@@ -73,7 +130,11 @@ final class Backlog {
   }
 
   boolean isFull() {
-    return withConnection.size() + withSocket.size() >= MAX_REQUESTS || bytes >= MAX_BYTES;
+    return size() + refusals >= MAX_REQUESTS || bytes >= MAX_BYTES;
+  }
+
+  private int size() {
+    return withConnection.size() + withSocket.size();
   }
 
   long heldBytes() {

@@ -1,9 +1,12 @@
 package dev.piecewise.store.server.door;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.Parsed;
+import dev.piecewise.store.server.command.Problems;
 import dev.piecewise.store.server.connection.Line;
 import dev.piecewise.store.server.resp.Reply;
 import dev.piecewise.store.server.resp.ReplyWriter;
@@ -25,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long MEMORY_STEP_BYTES = 16 << 10;
 
   private static final long PROBLEM_BYTES = 256;
+  private static final long CONGESTION_POLL_NANOS = 2_000_000;
+
+  private static final byte[] REFUSAL =
+      ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
 
   /** What all of a node's sockets share. */
   record Shared(
@@ -51,13 +59,18 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<Line.Output> outputs) {}
 
+  private static final ThreadLocal<RefusalBudget> BUDGET =
+      ThreadLocal.withInitial(RefusalBudget::new);
+
   private final Channel channel;
   private final Shared shared;
   private final Consumer<Line.Input> connection;
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final Backlog backlog = new Backlog();
-  private final Temper temper = new Temper();
+
+  /** While the coordinator sheds this client's load, the calls beyond so many are refused here. */
+  private final IntSupplier mostUnanswered;
 
   private boolean inputEnded;
   private boolean answeringItself;
@@ -66,7 +79,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private long unsentBytes;
   private long reportedBytes;
 
-  ClientSocket(Channel channel, Session session, Shared shared, Consumer<Line.Input> connection) {
+  ClientSocket(
+      Channel channel,
+      Session session,
+      Shared shared,
+      IntSupplier mostUnanswered,
+      Consumer<Line.Input> connection) {
+    this.mostUnanswered = mostUnanswered;
     this.channel = channel;
     this.shared = shared;
     this.connection = connection;
@@ -75,36 +94,65 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    // A client that does not read is held back by its connection, and not given more to read.
+    int most = channel.isWritable() ? mostUnanswered.getAsInt() : Integer.MAX_VALUE;
+    int refusals = 0;
     for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
       switch (request) {
-        case Request.Words(List<Bytes> words) ->
-            add(shared.commands().parse(words), RequestReader.weight(words));
+        case Request.Words(List<Bytes> words) -> {
+          Parsed parsed = shared.commands().parse(words);
+          if (backlog.shed(parsed, most)) {
+            refusals++;
+          } else {
+            add(parsed, RequestReader.weight(words));
+          }
+        }
         case Request.Oversized(String reason) ->
             add(new Call.Refused(Reply.error(reason)), PROBLEM_BYTES);
         case Request.Malformed(String reason) ->
             add(new Parsed.Goodbye(Reply.error("Protocol error: " + reason)), PROBLEM_BYTES);
       }
     }
+    if (refusals > 0) {
+      restFor(BUDGET.get().spend(refusals));
+    }
+    if (backlog.hasRefusalsDue()) {
+      ByteBuf out = channel.alloc().ioBuffer();
+      writeRefusals(out);
+      send(out);
+    }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (!resting) {
+    if (resting) {
+      proceed();
+    } else {
       restWhileCongested();
     }
   }
 
   /** A node that is behind gets no more work. It does not say when it has caught up, so we ask. */
   private void restWhileCongested() {
-    resting = channel.isActive() && shared.congested().getAsBoolean();
-    if (resting) {
-      var _ = channel.eventLoop().schedule(this::restWhileCongested, 2, TimeUnit.MILLISECONDS);
+    resting = false;
+    if (channel.isActive() && shared.congested().getAsBoolean()) {
+      restFor(CONGESTION_POLL_NANOS);
     }
     proceed();
   }
 
+  /** Stops reading, and looks again after this time. */
+  private void restFor(long nanos) {
+    if (!resting) {
+      resting = true;
+      channel.config().setAutoRead(false);
+      var _ = channel.eventLoop().schedule(this::restWhileCongested, nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
   private void add(Parsed request, long bytes) {
     backlog.add(request, bytes);
+
     inputEnded = request instanceof Parsed.Goodbye;
   }
 
@@ -112,10 +160,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf out = channel.alloc().ioBuffer();
     for (Line.Output output : outputs) {
       switch (output) {
-        case Line.Replied(Reply reply) -> {
-          temper.answered();
-          answer(reply, out);
-        }
+        case Line.Replied(Reply reply) -> answer(reply, out);
         case Line.AwaitRoom _ -> owesRoom = true;
       }
     }
@@ -150,7 +195,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void proceed() {
     List<Call> calls = backlog.takeCalls();
     if (!calls.isEmpty()) {
-      connection.accept(new Line.Calls(calls, temper.sent(calls)));
+      connection.accept(new Line.Calls(calls));
     }
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
@@ -198,6 +243,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void answer(Reply reply, ByteBuf out) {
     backlog.answered(reply);
     writer.write(reply, out);
+    writeRefusals(out);
+  }
+
+  private void writeRefusals(ByteBuf out) {
+    for (int left = backlog.takeRefusals(); left > 0; left--) {
+      out.writeBytes(REFUSAL);
+    }
   }
 
   private void send(ByteBuf out) {

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntSupplier;
 
 /** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
 public final class FrontDoor implements AutoCloseable {
@@ -115,9 +117,17 @@ public final class FrontDoor implements AutoCloseable {
             });
     String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
     var session = new Session(id, address, clients);
+    Ref<Store.Reply> asker = connection.as(Store.CLIENT);
+    IntSupplier mostUnanswered =
+        () ->
+            node.inspectNow(coordinator, Coordinator.class)
+                .map(it -> it.mostUnansweredFor(asker))
+                .orElse(Integer.MAX_VALUE);
     client
         .pipeline()
-        .addLast(new ClientSocket(client, session, shared, input -> node.send(connection, input)));
+        .addLast(
+            new ClientSocket(
+                client, session, shared, mostUnanswered, input -> node.send(connection, input)));
   }
 
   private void overflow(Channel client) {

@@ -82,8 +82,7 @@ public final class AnyClient implements Machine<Line.Output>, Spontaneous {
             context -> {
               sent++;
               unanswered += pipeline.calls().size();
-              context.send(
-                  context.self(Line.CONNECTION), new Line.Calls(pipeline.calls(), sent % 2 == 0));
+              context.send(context.self(Line.CONNECTION), new Line.Calls(pipeline.calls()));
             });
       }
     }

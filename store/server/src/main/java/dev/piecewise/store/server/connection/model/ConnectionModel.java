@@ -49,7 +49,7 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
     Conversation conversation =
         conversations.computeIfAbsent(context.self(), _ -> new Conversation());
     switch (input) {
-      case Line.Calls(List<Call> calls, _) -> {
+      case Line.Calls(List<Call> calls) -> {
         calls.forEach(call -> conversation.stages.add(new Stage.Waiting(call)));
         conversation.advance();
       }

@@ -8,7 +8,7 @@ import java.util.Set;
  * cut off, and would say so if it were deposed. Its silence is a queue, which probes would
  * lengthen.
  */
-final class Voices {
+final class ResponsiveNodes {
   private Set<Integer> now = new HashSet<>();
   private Set<Integer> before = new HashSet<>();
 

@@ -1,0 +1,331 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Decides which requests begin, which wait and which are refused. No shard has heard of a request
+ * that is still here, so refusing it is cheap, and true.
+ *
+ * <p>It is one adaptive {@link ConcurrencyLimit} with one {@link AdmissionQueue} before it, once
+ * for the cluster and once for each shard. A request counts against the cluster's limit until its
+ * first vote, and against a shard's until that shard's vote. So the cluster's limit falls only when
+ * all shards are behind, and what waits for a slow or dead shard is in nobody else's way.
+ *
+ * <p>Reads of one key have a limit of their own, and count against no other. They hold no keys, and
+ * one that waits for a hot key says nothing about the load.
+ */
+final class AdmissionControl {
+  /** One resend in so many transactions makes it worth looking every id up first. */
+  private static final int TRANSACTIONS_PER_RESEND = 16;
+
+  private static final int MOST_RESEND_CREDIT = 8 * TRANSACTIONS_PER_RESEND;
+
+  /**
+   * A request holds its permit until its first vote, but waits several times as long for its turn
+   * to reply.
+   */
+  private static final int UNANSWERED_PER_PERMIT = Integer.getInteger("per", 16);
+
+  private static final double TICKS_TO_DOUBLE = 15;
+
+  private final Settings settings;
+  private final Settings.Admission limits;
+  private final Routes routes;
+  private final LatencyTarget target;
+  private final ShedClients shed;
+  private final AdmissionQueue cluster;
+  private final AdmissionQueue reads;
+  private final Map<Integer, AdmissionQueue> byShard = new HashMap<>();
+
+  /** The shards that have a queue, or had one at the last tick. */
+  private final SortedSet<Integer> congested = new TreeSet<>();
+
+  /** Those of them that may have room. */
+  private final Deque<Integer> toRecheck = new ArrayDeque<>();
+
+  private int admittedWeight;
+  private int waitingWeight;
+
+  /** Rises with each resend that is met, and falls with each transaction that is admitted. */
+  private int resendCredit;
+
+  AdmissionControl(Routes routes, Settings settings) {
+    this.routes = routes;
+    this.settings = settings;
+    limits = settings.admission();
+    target = new LatencyTarget(limits.slackMillis());
+    shed = new ShedClients(limits.shedding().calmTicks());
+    int least = limits.leastRequests();
+    cluster =
+        new AdmissionQueue(
+            AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
+    reads =
+        new AdmissionQueue(
+            AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
+  }
+
+  boolean needsTicks() {
+    return !cluster.isEmpty() || !reads.isEmpty() || !shed.isEmpty() || !congested.isEmpty();
+  }
+
+  boolean isAtRest() {
+    return admittedWeight == 0
+        && waitingWeight == 0
+        && cluster.limit.isIdle()
+        && reads.limit.isIdle()
+        && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
+  }
+
+  /** How long shards are taking to answer, in ticks. */
+  int delayTicks() {
+    return (int) (target.usualMillis() / settings.tick().toMillis());
+  }
+
+  int mostUnansweredFor(Ref<?> client) {
+    if (!shed.include(client)) {
+      return Integer.MAX_VALUE;
+    }
+    // It grows while nothing is refused here, so a client is not let go while it still asks for too
+    // much.
+    int share = UNANSWERED_PER_PERMIT * Math.ceilDiv(cluster.limit.value(), shed.size());
+    return (int) (share * Math.pow(2, shed.calmTicksOf(client) / TICKS_TO_DOUBLE));
+  }
+
+  /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
+  OpenRequest offer(Store.Request request, Context context) {
+    var open = new OpenRequest(request);
+    AdmissionQueue first = firstQueueOf(open);
+    if (first.isEmpty() && hasRoom(first)) {
+      return offerToShards(open, context);
+    }
+    enqueue(open, first, context);
+    return null;
+  }
+
+  /** A request that has waited and may begin now, or null. */
+  OpenRequest next(Context context) {
+    for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
+      AdmissionQueue shard = queueOf(toRecheck.getFirst());
+      if (!shard.isEmpty() && hasRoom(shard)) {
+        // It waits for one shard only. A wide request might never find room at all of them at once.
+        OpenRequest open = dequeue(shard);
+        return admit(open, shardsOf(open));
+      }
+    }
+    OpenRequest open = nextFrom(cluster, context);
+    return open != null ? open : nextFrom(reads, context);
+  }
+
+  /** A transaction turned out to have been sent before. */
+  void metResend() {
+    if (limits.adapts()) {
+      resendCredit = Math.min(MOST_RESEND_CREDIT, resendCredit + TRANSACTIONS_PER_RESEND);
+    }
+  }
+
+  /** Whether so many transactions are resends that the next one may well be. */
+  boolean clientsResend() {
+    return resendCredit > 0;
+  }
+
+  /** A replica has said who leads. That ends a probe, and may have made its shard reachable. */
+  void heardOf(int shard, Context context) {
+    target.heardOf(shard, context);
+    if (congested.contains(shard)) {
+      toRecheck.add(shard);
+    }
+  }
+
+  /** Frees the permits of a request that costs the shards nothing more for now. May be repeated. */
+  void release(OpenRequest open) {
+    if (open.permits != null) {
+      open.permits.forEach(this::release);
+      open.permits = null;
+      admittedWeight -= open.weight;
+    }
+  }
+
+  /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
+  void overdue(OpenRequest open) {
+    if (open.permits != null) {
+      for (AdmissionQueue shard : open.permits) {
+        if (shard.isForAShard()) {
+          shard.limit.answered(LatencyTarget.LONGEST_MILLIS, 0);
+          release(shard);
+        }
+      }
+      open.permits.removeIf(AdmissionQueue::isForAShard);
+    }
+  }
+
+  /** The time, for {@link #voted}. Fixed limits need no clock. */
+  long nowMillis(Context context) {
+    return limits.adapts() ? context.clockMillis() : 0;
+  }
+
+  /** Notes that the owner of a slot has done its part. A jump of the clock spoils a few samples. */
+  void voted(OpenRequest open, int slot, long askedAtMillis, boolean logged, Context context) {
+    if (open.permits == null || !limits.adapts()) {
+      return;
+    }
+    long nowMillis = context.clockMillis();
+    int millis = Math.clamp(nowMillis - askedAtMillis, 0, LatencyTarget.LONGEST_MILLIS);
+    Route route = routes.of(slot);
+    routes.responsive.heard(route.leaderNode());
+    if (open.permits.remove(reads)) {
+      reads.limit.answered(millis, target.clusterMillis());
+      release(reads);
+    } else if (open.permits.remove(cluster)) {
+      target.heard(millis, logged, cluster.limit.isNearLeast(), nowMillis);
+      target.probeIfLate(millis, route, nowMillis, context);
+      cluster.limit.answered(millis, target.clusterMillis());
+      release(cluster);
+    }
+    AdmissionQueue shard = queueOf(route.shard());
+    if (open.permits.remove(shard)) {
+      shard.limit.answered(millis, target.shardMillis());
+      release(shard);
+    }
+  }
+
+  void tick(Context context) {
+    shed.tick();
+    tick(cluster, "refused: overload", context);
+    tick(reads, "refused: overload", context);
+    congested.removeIf(shard -> queueOf(shard).isEmpty());
+    for (int shard : congested) {
+      tick(queueOf(shard), "refused: slow shard", context);
+    }
+    toRecheck.addAll(congested);
+  }
+
+  private OpenRequest nextFrom(AdmissionQueue first, Context context) {
+    while (!first.isEmpty() && hasRoom(first)) {
+      OpenRequest open = offerToShards(dequeue(first), context);
+      if (open != null) {
+        return open;
+      }
+    }
+    return null;
+  }
+
+  private AdmissionQueue firstQueueOf(OpenRequest open) {
+    return limits.adapts() && open.isReadOfOneKey() ? reads : cluster;
+  }
+
+  /** A shard that is down has room, since its requests are about to be refused. */
+  private boolean hasRoom(AdmissionQueue queue) {
+    boolean belowLimits = admittedWeight < limits.admittedWeight() && queue.limit.hasRoom();
+    if (!queue.isForAShard()) {
+      return belowLimits;
+    }
+    Route route = routes.ofShard(queue.shard);
+    return route == null || route.isDown() || routes.isCutOff() || (route.isOpen() && belowLimits);
+  }
+
+  private OpenRequest offerToShards(OpenRequest open, Context context) {
+    List<AdmissionQueue> shards = shardsOf(open);
+    for (AdmissionQueue queue : shards) {
+      if (!queue.isEmpty() || !hasRoom(queue)) {
+        congested.add(queue.shard);
+        enqueue(open, queue, context);
+        return null;
+      }
+    }
+    return admit(open, shards);
+  }
+
+  private OpenRequest admit(OpenRequest open, List<AdmissionQueue> shards) {
+    open.permits = shards;
+    open.permits.add(firstQueueOf(open));
+    for (AdmissionQueue queue : open.permits) {
+      queue.limit.acquire();
+    }
+    admittedWeight += open.weight;
+    if (resendCredit > 0 && open.request.command() instanceof Command.RunOnce) {
+      resendCredit--;
+    }
+    return open;
+  }
+
+  private void release(AdmissionQueue queue) {
+    queue.limit.release();
+    if (queue.isForAShard() && !queue.isEmpty()) {
+      toRecheck.add(queue.shard);
+    }
+  }
+
+  /** Neither heavy requests nor the queues of slow shards may fill the memory that all share. */
+  private void enqueue(OpenRequest open, AdmissionQueue queue, Context context) {
+    int most = limits.waitingWeight();
+    if (waitingWeight >= (!queue.isForAShard() && open.weight == 1 ? most : most * 3 / 4)) {
+      shed.add(open.request.client());
+      refuse(open, "refused: too much work", context);
+      return;
+    }
+    context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
+    waitingWeight += open.weight;
+    queue.add(open);
+  }
+
+  private OpenRequest dequeue(AdmissionQueue queue) {
+    OpenRequest open = queue.next();
+    waitingWeight -= open.weight;
+    return open;
+  }
+
+  private List<AdmissionQueue> shardsOf(OpenRequest open) {
+    var shards = new ArrayList<AdmissionQueue>(4);
+    if (!limits.adapts() || open.isReadOfOneKey()) {
+      return shards;
+    }
+    if (open.request.command() instanceof Command.RunOnce once) {
+      shards.add(queueOf(routes.of(Slots.of(once.id())).shard()));
+    }
+    for (Op op : open.ops()) {
+      AdmissionQueue shard = queueOf(routes.of(Slots.of(op.key())).shard());
+      if (!shards.contains(shard)) {
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  private AdmissionQueue queueOf(int shard) {
+    AdmissionQueue queue = byShard.get(shard);
+    if (queue == null) {
+      queue = new AdmissionQueue(shard, new ConcurrencyLimit(1, limits.firstForAShard()), settings);
+      byShard.put(shard, queue);
+    }
+    return queue;
+  }
+
+  private void tick(AdmissionQueue queue, String why, Context context) {
+    queue.tick(
+        clientsResend(),
+        shed,
+        open -> {
+          waitingWeight -= open.weight;
+          refuse(open, why, context);
+        });
+  }
+
+  private static void refuse(OpenRequest open, String why, Context context) {
+    context.mark(why);
+    context.send(open.request.client(), new Store.Reply(open.request.tag(), new Answer.TryAgain()));
+  }
+}

@@ -1,0 +1,47 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.List;
+
+/** A request that has no answer yet, as {@link AdmissionControl} sees it. */
+final class OpenRequest {
+  private static final int OPS_IN_A_UNIT = 4;
+  private static final int BYTES_IN_A_UNIT = 4 << 10;
+
+  final Store.Request request;
+
+  /** The memory that it takes: one unit for a small request, and more for a wide or heavy one. */
+  final int weight;
+
+  /** By the count of the queue in which it waits. */
+  int queuedAtTick;
+
+  /** The queues whose limits it counts against. Null before it is admitted, and once released. */
+  List<AdmissionQueue> permits;
+
+  OpenRequest(Store.Request request) {
+    this.request = request;
+    long bytes = 0;
+    for (Op op : ops()) {
+      bytes += op.bytes();
+    }
+    weight = 1 + ops().size() / OPS_IN_A_UNIT + (int) (bytes / BYTES_IN_A_UNIT);
+  }
+
+  boolean isReadOfOneKey() {
+    return request.command() instanceof Command.Run(List<Op> ops)
+        && ops.size() == 1
+        && !Meaning.mayWrite(ops.getFirst());
+  }
+
+  List<Op> ops() {
+    return switch (request.command()) {
+      case Command.Run run -> run.ops();
+      case Command.RunOnce once -> once.ops();
+      default -> List.of();
+    };
+  }
+}
