@@ -38,7 +38,7 @@ final class AdmissionControl {
    * A request holds its permit until its first vote, but waits several times as long for its turn
    * to reply.
    */
-  private static final int UNANSWERED_PER_PERMIT = Integer.getInteger("per", 16);
+  private static final int UNANSWERED_PER_PERMIT = 8;
 
   private static final double TICKS_TO_DOUBLE = 15;
 

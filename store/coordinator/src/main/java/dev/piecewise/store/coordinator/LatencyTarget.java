@@ -29,7 +29,6 @@ final class LatencyTarget {
   private static final int PROBE_GAP_MILLIS = 10;
   private static final int PERIOD_MILLIS = 250;
 
-  static final int SH = Integer.getInteger("sh", 15);
   private final int slackMillis;
 
   private int bestParts = NONE;
@@ -67,7 +66,7 @@ final class LatencyTarget {
 
   /** The same for one shard, where a vote may wait for keys. It is not to blame for the rest. */
   int shardMillis() {
-    return Math.max(SH * clusterMillis() / 10, (SH + 5) * usualMillis() / 10);
+    return Math.max(3 * clusterMillis() / 2, 2 * usualMillis());
   }
 
   /** Only a vote that was {@code logged} says how quick the disks can be. */

@@ -47,14 +47,7 @@ public record Settings(
       int slackMillis,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(
-            8_192,
-            Integer.getInteger("least", 16),
-            Integer.getInteger("first", 4),
-            65_536,
-            64 << 20,
-            Integer.getInteger("slack", 8),
-            new Shedding(30, Integer.getInteger("onset", 15), Integer.getInteger("hold", 2), 100));
+        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 100));
 
     /** A fixed limit, and no queue. */
     public static Admission fixed(int weight) {

@@ -98,18 +98,6 @@ final class Locks {
     }
   }
 
-  boolean queueRead(Ticket read) {
-    for (Need need : read.needs) {
-      Lock lock = lockOf(need);
-      if (lock.isStuck() || lock.waiters.size() >= waitersPerKey) {
-        return false;
-      }
-    }
-    dequeue(read);
-    read.queued = true;
-    return enqueue(read);
-  }
-
   void hold(Ticket ticket, long generation) {
     for (Need need : ticket.needs) {
       Lock lock = lockOf(need);

@@ -34,8 +34,6 @@ final class Ticket implements Task {
     }
   }
 
-  static final int OVER = Integer.getInteger("over", 1),
-      CONV = Integer.getInteger("conv", Integer.MAX_VALUE);
   final Attempt attempt;
   final Part part;
 
@@ -57,9 +55,6 @@ final class Ticket implements Task {
 
   /** False only while it holds keys and nobody else can know its vote. See {@link Telling}. */
   boolean told = true;
-
-  /** Whether it is a read that was passed so often that it has taken a place in the queues. */
-  boolean queued;
 
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
@@ -106,7 +101,7 @@ final class Ticket implements Task {
 
   /** Whether a whole period between two patrols has passed. */
   boolean isOverdue() {
-    return patrols > OVER;
+    return patrols > 1;
   }
 
   boolean isRead() {
@@ -115,7 +110,7 @@ final class Ticket implements Task {
 
   /** Whether it goes before the untold votes. A look at an id is meant to wait for its twin. */
   boolean isGlance() {
-    return isRead() && part.claim().isEmpty() && !queued;
+    return isRead() && part.claim().isEmpty();
   }
 
   /** Only such a ticket holds its keys. Any other is done the moment that it gets them. */

@@ -144,9 +144,6 @@ final class Voting {
     for (Ticket ticket : List.copyOf(waiting.values())) {
       if (++ticket.patrols >= patrolsBeforeRefusing) {
         refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
-      } else if (ticket.isGlance() && ticket.patrols >= Ticket.CONV && locks.queueRead(ticket)) {
-        context.mark("queued a read");
-        telling.stir();
       }
     }
   }

@@ -27,14 +27,5 @@ public record ConnectionSettings(
     int replyBytes,
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
-      new ConnectionSettings(
-          256,
-          1 << 20,
-          8,
-          16,
-          Duration.ofMillis(30),
-          Integer.getInteger("calls", 2_048),
-          128,
-          1 << 20,
-          16);
+      new ConnectionSettings(256, 1 << 20, 8, 16, Duration.ofMillis(30), 2_048, 128, 1 << 20, 16);
 }

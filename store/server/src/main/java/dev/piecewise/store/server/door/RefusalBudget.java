@@ -7,7 +7,7 @@ package dev.piecewise.store.server.door;
  */
 final class RefusalBudget {
   /** A refusal takes about a tenth of this. */
-  private static final long NANOS_PER_REFUSAL = Integer.getInteger("ref", 25_000);
+  private static final long NANOS_PER_REFUSAL = 25_000;
 
   private long spentUntilNanos = System.nanoTime();
 
