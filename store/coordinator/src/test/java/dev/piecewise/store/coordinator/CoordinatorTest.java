@@ -184,13 +184,22 @@ class CoordinatorTest {
   @Test
   void requestsThatWaitForOneKeyDoNotShutItsShardForLong() {
     for (int count = 0; count <= Rig.SETTINGS.admission().firstForAShard(); count++) {
-      rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));
+      rig.ask(new Command.Run(List.of(new Op.Add(ON_FIRST, 1))));
     }
-    int before = rig.sent(Shard.Read.class).size();
+    int before = rig.sent(Shard.Prepare.class).size();
     rig.pass(30);
     rig.tell(new Shard.Leader(0, 0, 0));
     rig.pass(70);
-    assertThat(rig.sent(Shard.Read.class).stream().distinct()).hasSize(before + 1);
+    assertThat(rig.sent(Shard.Prepare.class).stream().distinct()).hasSize(before + 1);
+  }
+
+  @Test
+  void readsThatWaitForOneKeyHoldUpNoWrite() {
+    for (int count = 0; count < 1_000; count++) {
+      rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));
+    }
+    rig.ask(new Command.Run(List.of(new Op.Add(ON_FIRST, 1))));
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
   }
 
   @Test
