@@ -38,9 +38,7 @@ final class AdmissionControl {
    * A request holds its permit until its first vote, but waits several times as long for its turn
    * to reply.
    */
-  private static final int UNANSWERED_PER_PERMIT = 8;
-
-  private static final double TICKS_TO_DOUBLE = 15;
+  private static final int UNANSWERED_PER_PERMIT = 16;
 
   private final Settings settings;
   private final Settings.Admission limits;
@@ -96,13 +94,9 @@ final class AdmissionControl {
   }
 
   int mostUnansweredFor(Ref<?> client) {
-    if (!shed.include(client)) {
-      return Integer.MAX_VALUE;
-    }
-    // It grows while nothing is refused here, so a client is not let go while it still asks for too
-    // much.
-    int share = UNANSWERED_PER_PERMIT * Math.ceilDiv(cluster.limit.value(), shed.size());
-    return (int) (share * Math.pow(2, shed.calmTicksOf(client) / TICKS_TO_DOUBLE));
+    return shed.include(client)
+        ? UNANSWERED_PER_PERMIT * Math.ceilDiv(cluster.limit.value(), shed.size())
+        : Integer.MAX_VALUE;
   }
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */

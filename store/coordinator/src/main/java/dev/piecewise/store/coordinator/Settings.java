@@ -47,7 +47,7 @@ public record Settings(
       int slackMillis,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 100));
+        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 20));
 
     /** A fixed limit, and no queue. */
     public static Admission fixed(int weight) {

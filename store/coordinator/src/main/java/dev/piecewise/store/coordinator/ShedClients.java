@@ -28,11 +28,6 @@ final class ShedClients {
     return ticksLeft.containsKey(client);
   }
 
-  /** The ticks since the last {@link #add} of a client that is included. */
-  int calmTicksOf(Ref<?> client) {
-    return calmTicks - ticksLeft.get(client);
-  }
-
   /** A client stays until so many ticks have passed without another call. */
   void add(Ref<?> client) {
     if (calmTicks > 0) {

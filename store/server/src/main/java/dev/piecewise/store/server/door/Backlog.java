@@ -10,8 +10,10 @@ import java.util.List;
 
 /** One client's requests from when they are read until they are answered, and what they weigh. */
 final class Backlog {
-  /** Reading pauses at either limit, so one read may overshoot it. */
-  private static final int MAX_REQUESTS = 16_384;
+  /** Reading pauses at any of these limits, so one read may overshoot it. */
+  private static final int MAX_REQUESTS = 2_048;
+
+  private static final int MAX_REFUSALS = 16_384;
 
   private static final long MAX_BYTES = 8 << 20;
 
@@ -130,7 +132,7 @@ final class Backlog {
   }
 
   boolean isFull() {
-    return size() + refusals >= MAX_REQUESTS || bytes >= MAX_BYTES;
+    return size() >= MAX_REQUESTS || refusals >= MAX_REFUSALS || bytes >= MAX_BYTES;
   }
 
   private int size() {

@@ -69,8 +69,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final ReplyWriter writer;
   private final Backlog backlog = new Backlog();
 
-  /** While the coordinator sheds this client's load, the calls beyond so many are refused here. */
-  private final IntSupplier mostUnanswered;
+  private final UnansweredLimit limit;
 
   private boolean inputEnded;
   private boolean answeringItself;
@@ -85,7 +84,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       Shared shared,
       IntSupplier mostUnanswered,
       Consumer<Line.Input> connection) {
-    this.mostUnanswered = mostUnanswered;
+    this.limit = new UnansweredLimit(mostUnanswered);
     this.channel = channel;
     this.shared = shared;
     this.connection = connection;
@@ -95,7 +94,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     // A client that does not read is held back by its connection, and not given more to read.
-    int most = channel.isWritable() ? mostUnanswered.getAsInt() : Integer.MAX_VALUE;
+    int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
     int refusals = 0;
     for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
       switch (request) {
@@ -114,7 +113,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       }
     }
     if (refusals > 0) {
+      limit.exceeded();
       restFor(BUDGET.get().spend(refusals));
+    } else if (backlog.isFull()) {
+      channel.config().setAutoRead(false);
     }
     if (backlog.hasRefusalsDue()) {
       ByteBuf out = channel.alloc().ioBuffer();
@@ -242,6 +244,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(Reply reply, ByteBuf out) {
     backlog.answered(reply);
+    limit.replied();
     writer.write(reply, out);
     writeRefusals(out);
   }
