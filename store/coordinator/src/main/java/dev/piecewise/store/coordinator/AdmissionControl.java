@@ -120,8 +120,9 @@ final class AdmissionControl {
         return admit(open, shardsOf(open));
       }
     }
-    OpenRequest open = nextFrom(cluster, context);
-    return open != null ? open : nextFrom(reads, context);
+    // Reads are light and few at a time. Heavy writes that went first would take all the memory.
+    OpenRequest open = nextFrom(reads, context);
+    return open != null ? open : nextFrom(cluster, context);
   }
 
   /** A transaction turned out to have been sent before. */
@@ -151,6 +152,18 @@ final class AdmissionControl {
       open.permits = null;
       admittedWeight -= open.weight;
     }
+  }
+
+  /** A read that waits for its key must not keep out the reads of other keys. */
+  void releaseIfRead(OpenRequest open) {
+    if (open.permits != null && open.permits.remove(reads)) {
+      release(reads);
+    }
+  }
+
+  /** Whether an admitted request has held up the later replies to a shed client for long enough. */
+  boolean isPastDeadline(OpenRequest open, int ticks) {
+    return ticks >= limits.shedding().answerTicks() && shed.include(open.request.client());
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
@@ -267,7 +280,9 @@ final class AdmissionControl {
   private void enqueue(OpenRequest open, AdmissionQueue queue, Context context) {
     int most = limits.waitingWeight();
     if (waitingWeight >= (!queue.isForAShard() && open.weight == 1 ? most : most * 3 / 4)) {
-      shed.add(open.request.client());
+      if (!open.request.patient()) {
+        shed.add(open.request.client());
+      }
       refuse(open, "refused: too much work", context);
       return;
     }
@@ -310,6 +325,7 @@ final class AdmissionControl {
 
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
+        waitingWeight,
         clientsResend(),
         shed,
         open -> {

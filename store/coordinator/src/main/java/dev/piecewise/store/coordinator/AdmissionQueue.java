@@ -15,15 +15,18 @@ import java.util.function.Consumer;
  *
  * <p>A burst, a stall or a bulk load makes a long queue that does not grow while it is served, and
  * all of it waits. A queue that is long and still grows is overload, and the load of the clients
- * that wait long is <em>shed</em>: whatever of theirs is not served almost at once is refused,
- * unless it is patient. A connection replies in order, so a slow refusal would make its client
- * resend everything behind it.
+ * that wait long is <em>shed</em>: whatever of theirs is not served almost at once is refused.
+ * Patient requests never cause that. A connection replies in order, so a slow refusal would make
+ * its client resend everything behind it.
  */
 final class AdmissionQueue {
   /** A client's patient requests take their own turns. */
   private record Flow(Ref<?> client, boolean patient) {}
 
   static final int NO_SHARD = -1;
+
+  private static final int NEVER = -1;
+  private static final int GROWTHS_IN_OVERLOAD = 3;
 
   /** The shard that the limit is for, or {@link #NO_SHARD}. */
   final int shard;
@@ -39,10 +42,15 @@ final class AdmissionQueue {
   /** Counted from when it was last empty. */
   private int ticks;
 
-  private boolean servedSinceTick;
+  private int servedAtTick;
 
-  /** How many requests could have been shed when the wait became long, or 0 while it is short. */
-  private int lengthWhenLong;
+  /** The greatest length that counted as growth, or 0 while the wait is short. */
+  private int peakLength;
+
+  private int peakTick;
+
+  /** How often it has grown beyond its peak, with no long gap. */
+  private int growths;
 
   AdmissionQueue(int shard, ConcurrencyLimit limit, Settings settings) {
     this.shard = shard;
@@ -62,7 +70,8 @@ final class AdmissionQueue {
   void add(OpenRequest open) {
     if (isEmpty()) {
       ticks = 0;
-      lengthWhenLong = 0;
+      servedAtTick = NEVER;
+      peakLength = 0;
     }
     open.queuedAtTick = ticks;
     var flow = new Flow(open.request.client(), open.request.patient());
@@ -75,24 +84,28 @@ final class AdmissionQueue {
     if (!first.getValue().isEmpty()) {
       byFlow.putLast(first.getKey(), first.getValue());
     }
-    servedSinceTick = true;
+    servedAtTick = ticks;
     return open;
   }
 
-  /** Hands over the requests that have waited for too long. */
-  void tick(boolean clientsResend, ShedClients shed, Consumer<OpenRequest> refuse) {
+  /**
+   * Hands over the requests that have waited for too long.
+   *
+   * @param length that of all the coordinator's queues together, since a bulk load moves among them
+   */
+  void tick(int length, boolean clientsResend, ShedClients shed, Consumer<OpenRequest> refuse) {
     if (isEmpty()) {
       return;
     }
-    ticks++;
-    if (servedSinceTick) {
-      servedSinceTick = false;
-      shedIfOverloaded(clientsResend, shed);
+    if (servedAtTick == ticks++) {
+      shedIfOverloaded(length, clientsResend, shed);
     }
+    // A queue that moves is worth waiting in, however long it is.
+    boolean stuck = ticks - servedAtTick >= patienceTicks;
     byFlow.forEach(
         (flow, waiting) -> {
-          boolean sheds = !flow.patient() && shed.include(flow.client());
-          int mostTicks = sheds ? shedding.waitTicks() : patienceTicks;
+          boolean sheds = shed.include(flow.client());
+          int mostTicks = sheds ? shedding.waitTicks() : stuck ? patienceTicks : Integer.MAX_VALUE;
           int before = waiting.size();
           while (!waiting.isEmpty() && waitOf(waiting.getFirst()) >= mostTicks) {
             refuse.accept(waiting.removeFirst());
@@ -105,18 +118,18 @@ final class AdmissionQueue {
   }
 
   /**
-   * It is overloaded once it has grown by a quarter since its wait became long. With resends, a
-   * wait of twice that is enough, since the queue stops growing when every connection has all the
-   * calls open that it may.
+   * With resends, one growth of a long queue is overload. So is twice the long wait, since a queue
+   * stops growing when every connection has all the calls open that it may. Without them it takes
+   * several growths, since a second bulk load causes one too.
    */
-  private void shedIfOverloaded(boolean clientsResend, ShedClients shed) {
+  private void shedIfOverloaded(int length, boolean clientsResend, ShedClients shed) {
     int longTicks = clientsResend ? shedding.longTicksWithResends() : shedding.longTicks();
     int longestWait = 0;
-    int length = 0;
+
     var late = new ArrayList<Ref<?>>();
     for (Map.Entry<Flow, Deque<OpenRequest>> flow : byFlow.entrySet()) {
       if (!flow.getKey().patient()) {
-        length += flow.getValue().size();
+
         int wait = waitOf(flow.getValue().getFirst());
         longestWait = Math.max(longestWait, wait);
         if (wait >= longTicks) {
@@ -125,12 +138,28 @@ final class AdmissionQueue {
       }
     }
     if (late.isEmpty()) {
-      lengthWhenLong = 0;
-    } else if (lengthWhenLong == 0) {
-      lengthWhenLong = length;
-    } else if (length > lengthWhenLong + lengthWhenLong / 4 + limit.value()
-        || (clientsResend && longestWait >= 2 * longTicks)) {
+      peakLength = 0;
+      return;
+    }
+    noteLength(length);
+    if (clientsResend
+        ? growths > 0 || longestWait >= 2 * longTicks
+        : growths >= GROWTHS_IN_OVERLOAD) {
       late.forEach(shed::add);
+    }
+  }
+
+  private void noteLength(int length) {
+    int sincePeak = ticks - peakTick;
+    if (peakLength == 0 || sincePeak > GROWTHS_IN_OVERLOAD * shedding.longTicks()) {
+      growths = 0;
+    }
+    if (peakLength == 0
+        || (sincePeak >= shedding.longTicks() / GROWTHS_IN_OVERLOAD
+            && length > peakLength + peakLength / 8 + limit.value())) {
+      growths += peakLength == 0 ? 0 : 1;
+      peakLength = length;
+      peakTick = ticks;
     }
   }
 

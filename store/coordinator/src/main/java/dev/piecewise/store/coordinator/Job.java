@@ -24,6 +24,9 @@ final class Job {
   long askedAtMillis;
   int conflicts;
 
+  /** Whether its client has had an answer. It may go on all the same, to free its keys soon. */
+  boolean answered;
+
   /** Whether a shard has answered its {@link Round#stampCheck}. It makes only one, however slow. */
   boolean stampChecked;
 

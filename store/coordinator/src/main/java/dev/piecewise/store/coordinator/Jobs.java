@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ final class Jobs {
 
   /** Small reads do not pay for the memory that large ones have taken. */
   private static final int LIGHT_RESULT_BYTES = 4 << 10;
+
+  /** A read that has seen so many ticks is waiting for its key. */
+  private static final int SLOW_READ_TICKS = 2;
 
   private final Settings settings;
   private final Routes routes;
@@ -125,7 +129,8 @@ final class Jobs {
 
   /** After a refusal or a look for a twin, the shard's real work is still to come. */
   private void tellAdmission(Job job, Shard.Voted voted, Context context) {
-    if (voted.vote() instanceof Vote.Known) {
+    if (voted.vote() instanceof Vote.Known
+        && job.open.request.command() instanceof Command.RunOnce) {
       admission.metResend();
     }
     if (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary()) {
@@ -189,6 +194,12 @@ final class Jobs {
   private void tick(Job job, Context context) {
     job.ticks++;
     job.roundTicks++;
+    if (job.roundTicks >= SLOW_READ_TICKS) {
+      admission.releaseIfRead(job.open);
+    }
+    if (!job.answered && admission.isPastDeadline(job.open, job.ticks)) {
+      answerEarly(job, context);
+    }
 
     int overdueTicks = job.ticks - settings.patienceTicks();
     if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
@@ -198,6 +209,15 @@ final class Jobs {
     } else if (job.roundTicks >= settings.quietTicks() + 2 * admission.delayTicks()) {
       // When every answer is slow, silence says less, and asking again would only add to the work.
       chase(job, context);
+    }
+  }
+
+  /** Only for requests that are safe to send again, whatever becomes of this one. */
+  private void answerEarly(Job job, Context context) {
+    boolean hasId = job.open.request.command() instanceof Command.RunOnce;
+    if (hasId || job.open.isReadOfOneKey()) {
+      context.mark("answered a shed client early");
+      reply(job, hasId ? new Answer.InDoubt() : new Answer.TryAgain(), context);
     }
   }
 
@@ -332,6 +352,13 @@ final class Jobs {
   private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
     admission.release(job.open);
+    if (!job.answered) {
+      reply(job, answer, context);
+    }
+  }
+
+  private static void reply(Job job, Answer answer, Context context) {
+    job.answered = true;
     context.send(job.open.request.client(), new Store.Reply(job.open.request.tag(), answer));
   }
 }

@@ -47,7 +47,7 @@ public record Settings(
       int slackMillis,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 20));
+        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 4, 20));
 
     /** A fixed limit, and no queue. */
     public static Admission fixed(int weight) {
@@ -64,11 +64,14 @@ public record Settings(
    *
    * @param longTicks a wait from which on the queue must not grow
    * @param longTicksWithResends the same while clients are resending, which makes any wait costly
-   * @param waitTicks how long a request that is not patient may wait while its client is shed
+   * @param waitTicks how long a request may wait for admission while its client is shed
+   * @param answerTicks after how long a read or a transaction with an id is then answered, though
+   *     it has not ended
    * @param calmTicks for how long nothing must be refused before a client is no longer shed
    */
-  public record Shedding(int longTicks, int longTicksWithResends, int waitTicks, int calmTicks) {
-    public static final Shedding NEVER = new Shedding(1, 1, 1, 0);
+  public record Shedding(
+      int longTicks, int longTicksWithResends, int waitTicks, int answerTicks, int calmTicks) {
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0);
   }
 
   /** Patient enough that a client does not notice a change of leader. */

@@ -194,6 +194,19 @@ class CoordinatorTest {
   }
 
   @Test
+  void readsThatWaitForOneKeyDoNotKeepOutOtherReadsForLong() {
+    for (int count = 0; count < 128; count++) {
+      rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));
+    }
+    rig.ask(new Command.Run(List.of(new Op.Exists(ON_FIRST))));
+    rig.tell(new Shard.Leader(0, 0, 0));
+    rig.pass(30);
+    rig.tell(new Shard.Leader(0, 0, 0));
+    rig.pass(70);
+    assertThat(rig.sent(Shard.Read.class).stream().distinct()).hasSize(129);
+  }
+
+  @Test
   void readsThatWaitForOneKeyHoldUpNoWrite() {
     for (int count = 0; count < 1_000; count++) {
       rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST))));

@@ -70,6 +70,10 @@ final class Crowd {
     int keptOpen;
     final List<Long> served = new ArrayList<>();
     final List<Long> refused = new ArrayList<>();
+
+    /** Null unless it is a connection that loads with TXN calls, which are not patient. */
+    private Rig connectedTo;
+
     private Supplier<List<Integer>> shards;
     private int open;
     private double due;
@@ -87,6 +91,18 @@ final class Crowd {
   /** Transactions on two of the shards from {@code first} on. */
   Stream spreadFrom(int first) {
     return on(() -> random.ints(first, SHARDS).distinct().limit(2).boxed().toList());
+  }
+
+  /** A connection to each coordinator that keeps so many TXN calls open. */
+  List<Stream> loadingConnections(int keptOpen) {
+    var connections = new ArrayList<Stream>();
+    for (Rig rig : rigs) {
+      Stream stream = spreadFrom(0);
+      stream.keptOpen = keptOpen;
+      stream.connectedTo = rig;
+      connections.add(stream);
+    }
+    return connections;
   }
 
   /** Transactions on one shard and any other. */
@@ -135,8 +151,10 @@ final class Crowd {
       List<Op> ops = stream.shards.get().stream().<Op>map(it -> new Op.Add(keys[it], 1)).toList();
       var client = Store.CLIENT.at(9, "client " + streams.indexOf(stream));
       asked.put(++tags, new Asked(stream, nowMillis));
-      rigs.get(random.nextInt(COORDINATORS))
-          .tell(new Store.Request(client, tags, new Command.Run(ops), stream.keptOpen > 0));
+      Rig rig =
+          stream.connectedTo != null ? stream.connectedTo : rigs.get(random.nextInt(COORDINATORS));
+      boolean patient = stream.keptOpen > 0 && stream.connectedTo == null;
+      rig.tell(new Store.Request(client, tags, new Command.Run(ops), patient));
     }
   }
 

@@ -4,12 +4,16 @@ import static dev.piecewise.store.coordinator.Crowd.percentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.coordinator.Crowd.Stream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When the gate refuses, with production settings and in virtual time. The checker has no time. */
+/**
+ * When admission control refuses, with production settings and in virtual time. The checker has no
+ * time.
+ */
 class OverloadTest {
   private static final int CAPACITY = 10_000;
 
@@ -102,6 +106,16 @@ class OverloadTest {
     assertThat(users.refused.size()).isZero();
     assertThat(loaders.served.size() / 2).isGreaterThan(CAPACITY * 7 / 10);
     assertThat(percentile(users.served, 99)).isLessThan(120);
+  }
+
+  @Test
+  void loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin() {
+    var loaders = new ArrayList<>(crowd.loadingConnections(2_048));
+    crowd.run(3);
+    assertThat(loaders).allMatch(loader -> loader.refused.isEmpty());
+    loaders.addAll(crowd.loadingConnections(2_048));
+    crowd.run(5);
+    assertThat(loaders).allMatch(loader -> loader.refused.isEmpty() && !loader.served.isEmpty());
   }
 
   @Test

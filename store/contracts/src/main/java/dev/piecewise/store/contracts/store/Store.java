@@ -20,8 +20,8 @@ public final class Store {
   /**
    * The client chooses {@code tag}, and may use it again once it has the reply.
    *
-   * @param patient whether it would rather wait than be refused, when there is too much work. That
-   *     is for clients that ask no more until they are answered. It is a wish, not a promise
+   * @param patient whether its wait is no sign of overload. That is for clients that ask no more
+   *     until they are answered
    */
   public record Request(Ref<Reply> client, long tag, Command command, boolean patient) {
     public Request(Ref<Reply> client, long tag, Command command) {

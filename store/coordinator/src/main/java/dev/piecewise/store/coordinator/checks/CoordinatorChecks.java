@@ -22,7 +22,7 @@ public final class CoordinatorChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(exhaustive(), deep(), gate(), lengthy()).flatMap(List::stream).toList();
+    return Stream.of(exhaustive(), deep(), admission(), lengthy()).flatMap(List::stream).toList();
   }
 
   @Override
@@ -147,11 +147,11 @@ public final class CoordinatorChecks implements Suite {
   }
 
   /** The clock's readings make answers late, and prompt again. */
-  private static List<Check> gate() {
+  private static List<Check> admission() {
     return List.of(
         Scene.small(Workload.threeIncrements())
             .with(Coordinators.QUEUEING)
-            .refinement("refines.gate")
+            .refinement("refines.admission")
             .reachesMark(
                 COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
             .search(Search.exhaustive(TIGHT.timers(1))),
@@ -162,13 +162,16 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
             .search(Search.deep(LOOSE, 1000, 400)),
-        Scene.large(Workload.ledger())
-            .with(Coordinators.CROWDED)
-            .refinement("refines.crowded")
+        Scene.large(Workload.burst())
+            .with(Coordinators.SHEDDING)
+            .refinement("refines.shedding")
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
-                COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
-            .search(Search.deep(LOOSE, 500, 300)),
+                COMMITTED,
+                "refused: too much work",
+                "refused: overload",
+                "answered a shed client early")
+            .search(Search.deep(LOOSE, 1000, 200)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .progress("progress.crowded")

@@ -37,7 +37,20 @@ public final class Coordinators {
   static final Settings CROWDED =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Admission(2, 1, 1, 4, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 2)),
+          new Settings.Admission(2, 1, 1, 4, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2)),
+          2,
+          1,
+          1,
+          3,
+          5,
+          2,
+          9);
+
+  /** The same with so little room that a client with four requests is shed. */
+  static final Settings SHEDDING =
+      new Settings(
+          Duration.ofMillis(1),
+          new Settings.Admission(1, 1, 1, 2, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 4)),
           2,
           1,
           1,

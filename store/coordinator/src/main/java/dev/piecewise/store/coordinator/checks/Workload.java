@@ -79,9 +79,16 @@ record Workload(
         1, false, List.of(List.of(run(new Op.Increment(A, 1), new Op.Increment(B, 1)))));
   }
 
-  /** More at once than a gate lets in. Each result shows how many went before it. */
+  /** More at once than admission control lets in. Each result shows how many went before it. */
   static Workload threeIncrements() {
     return new Workload(3, false, List.of(Collections.nCopies(3, run(new Op.Increment(B, 1)))));
+  }
+
+  /** Enough at once to have the client shed. The audit shows what became of each transfer. */
+  static Workload burst() {
+    Command first = once("{a}1", RunOnce.NO_DEADLINE, transfer(B, A, 1));
+    Command second = once("{b}2", RunOnce.NO_DEADLINE, transfer(B, C, 2));
+    return new Workload(4, true, List.of(List.of(first, run(new Op.Get(B)), second, first, AUDIT)));
   }
 
   static Workload oneTransfer() {

@@ -175,8 +175,7 @@ public final class Connection implements Machine<Object> {
   }
 
   /**
-   * Only TXN calls are not patient: a connection has few of the others open, and stock clients do
-   * not resend them.
+   * Only TXN calls are not patient, and can have their client shed. Stock clients resend nothing.
    */
   private void ask(long tag, Command command, boolean patient, Context context) {
     context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, patient));

@@ -40,10 +40,8 @@ final class Backlog {
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
 
-  /** The requests that were refused, and those of them that no earlier reply holds up. */
+  /** The refusals that wait for earlier replies. */
   private int refusals;
-
-  private int refusalsDue;
 
   /**
    * Whether the last request is queued for an EXEC, which would run without it if it were refused.
@@ -63,25 +61,8 @@ final class Backlog {
       return false;
     }
     refusals++;
-    Entry last = withSocket.isEmpty() ? withConnection.peekLast() : withSocket.getLast();
-    if (last == null) {
-      refusalsDue++;
-    } else {
-      last.refusalsAfter++;
-    }
+    (withSocket.isEmpty() ? withConnection : withSocket).getLast().refusalsAfter++;
     return true;
-  }
-
-  boolean hasRefusalsDue() {
-    return refusalsDue > 0;
-  }
-
-  /** How many refusals are the next replies. They must be written before any other. */
-  int takeRefusals() {
-    int due = refusalsDue;
-    refusals -= due;
-    refusalsDue = 0;
-    return due;
   }
 
   void add(Parsed request, long weight) {
@@ -110,16 +91,17 @@ final class Backlog {
     return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
   }
 
-  /** Notes the reply to the oldest request. */
-  void answered(Reply reply) {
+  /** Notes the reply to the oldest request, and returns how many refusals must follow it. */
+  int answered(Reply reply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
-    refusalsDue += entry.refusalsAfter;
+    refusals -= entry.refusalsAfter;
     if (reply.equals(Reply.QUEUED) || entry.request instanceof Call.Watch) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
     } else if (entry.request instanceof Call.Control control && releases(control, reply)) {
       keptBytes = 0;
     }
+    return entry.refusalsAfter;
   }
 
   private static boolean releases(Call.Control control, Reply reply) {

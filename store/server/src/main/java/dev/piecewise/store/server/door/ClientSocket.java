@@ -118,11 +118,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (backlog.isFull()) {
       channel.config().setAutoRead(false);
     }
-    if (backlog.hasRefusalsDue()) {
-      ByteBuf out = channel.alloc().ioBuffer();
-      writeRefusals(out);
-      send(out);
-    }
   }
 
   @Override
@@ -243,14 +238,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void answer(Reply reply, ByteBuf out) {
-    backlog.answered(reply);
     limit.replied();
     writer.write(reply, out);
-    writeRefusals(out);
-  }
-
-  private void writeRefusals(ByteBuf out) {
-    for (int left = backlog.takeRefusals(); left > 0; left--) {
+    for (int left = backlog.answered(reply); left > 0; left--) {
       out.writeBytes(REFUSAL);
     }
   }
