@@ -109,3 +109,12 @@ These are argued from the code. Only the log is checked with two processes; `Dup
 - A shard with one replica has nobody to do the fencing.
 - A fenced process whose replacement is gone waits for both other members to be trusted. If one of them has restarted too, the shard stays
   unavailable until the fenced process is restarted. We chose that over letting it count, which loses data in the sixth row above.
+
+## Two nodes that never spoke again
+
+`DuplicateIdTest` failed in 3 of about 45 runs: after node 1 was killed, nodes 0 and 2 elected nobody, though both were trusted. The fault was in the network layer, below the checked machines, so it has no trace.
+
+A node sends only on its newest connection to a peer. Node 2 had two to node 0, and the newer one closed. It then dialled the address in the topology, which was the dead replacement's.
+Node 0 still had its pings answered on the older connection, and so never dialled. We found this in a failed cluster that was left running: its one socket carried almost nothing in one direction.
+
+A node without a connection now goes back to the older one as soon as it hears the peer there. `LinkTest` fails without that, and the test then passed 80 runs of 80, with its observation shortened to 4 s.

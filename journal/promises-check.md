@@ -232,3 +232,6 @@ In the first audit, the same fault stalled them for 94 ms.
 
 **Not covered:** real power loss, so nothing here shows what a device keeps of direct and buffered writes to one file. `recover` and the wait of a sole member were only read. Traces were not replayed again.
 The other gaps of the fourth look remain, and only one reply to the separate client was `-INDOUBT`.
+
+The fourth look's client and checker were run again at 6884258, after the new admission control, with seed 149735: 15 faults, 524,847 requests, and no violation. That load is too light to have a client shed.
+Under overload, only the ledger's own audit has been run.

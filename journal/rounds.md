@@ -90,6 +90,8 @@ With uniform keys the Xeon held 55,000 a second at a p99 of about 22 ms, with tw
 
 ## A stall can still feed itself
 
+This section describes d12206f. [admission.md](admission.md) has the causes and the cure.
+
 We paused every node for 300 ms at 42,000 a second on the Xeon. The cluster had not caught up when the load ended, in each of four runs.
 
 Replies keep their order, so one late answer makes the client resend everything behind it on that connection. A backlog of B requests brings about 10 B copies a second. Within a second, most of what is admitted
