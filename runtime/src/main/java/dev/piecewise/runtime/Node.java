@@ -239,6 +239,11 @@ public final class Node implements AutoCloseable {
     return network.isSuspected(peer);
   }
 
+  /** The peers that have spoken to this node in the last second and a half. */
+  public List<Integer> heard() {
+    return network.heard();
+  }
+
   /** Says where a new or moved peer listens. */
   public void meet(int peer, InetSocketAddress address) {
     network.meet(peer, address);

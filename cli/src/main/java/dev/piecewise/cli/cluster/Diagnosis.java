@@ -1,10 +1,13 @@
 package dev.piecewise.cli.cluster;
 
+import static dev.piecewise.cli.cluster.ReplicaCondition.COPYING;
 import static dev.piecewise.cli.cluster.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DOWN;
 import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
+import static dev.piecewise.cli.cluster.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
+import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
 import java.util.ArrayList;
@@ -48,6 +51,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           "Start %s. A node that stays down is replaced, if there is one to spare."
               .formatted(name(causes.get(DOWN))));
     }
+    if (causes.containsKey(UNREACHED)) {
+      cures.add(reachAgain(causes));
+    }
     if (causes.containsKey(DISK_HUNG)) {
       cures.add(
           "Get the disk working on %s, or stop the node so that it is replaced."
@@ -67,7 +73,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
 
   /** With the silent nodes that keep its restarted members from confirming their topology. */
   Diagnosis awaiting(List<Integer> silent) {
-    if (silent.size() < 2) {
+    if (silent.size() < 2 || causes.containsKey(UNREACHED)) {
       return this;
     }
     return new Diagnosis(
@@ -80,7 +86,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
 
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
   private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
-    if (voters == 0) {
+    if (causes.containsKey(UNREACHED)) {
+      return "It may be serving. " + reachAgain(causes);
+    } else if (voters == 0) {
       return "No replica is left. Run `recover --accept-data-loss` to start it again, empty.";
     }
     var steps = new ArrayList<String>();
@@ -94,7 +102,12 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     if (2 * among(causes, NO_LOG).size() > voters) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
-    if (steps.isEmpty()) {
+    if (steps.isEmpty() && !among(causes, NO_LOG, OLD_LOG, COPYING).isEmpty()) {
+      return "Wait for an election, and for any copy. If it still does not serve, though its nodes"
+          + " reach each other, no replica has every confirmed write: put back the latest"
+          + " copy of a log or table that was lost, or if there is none, run `recover"
+          + " --accept-data-loss`.";
+    } else if (steps.isEmpty()) {
       return "Wait for an election. If none succeeds, check the network between its nodes.";
     }
     List<Integer> lost = among(causes, DOWN, DISK_HUNG);
@@ -109,6 +122,11 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
         causes.containsKey(DISK_HUNG) ? "stop " + name(causes.get(DISK_HUNG)) + " and " : "";
     return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`."
         .formatted(safeWay, subject, stopFirst, joined(lost, ","));
+  }
+
+  private static String reachAgain(Map<ReplicaCondition, List<Integer>> causes) {
+    return "Check the network from this machine to the client port of %s."
+        .formatted(name(causes.get(UNREACHED)));
   }
 
   private static Map<ReplicaCondition, List<Integer>> causesIn(

@@ -9,6 +9,7 @@ import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
+import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +29,9 @@ import java.util.stream.Stream;
  */
 final class ForcedRecovery {
   private static final Duration SILENCE = Duration.ofSeconds(10);
-  private static final Duration PAUSE = Duration.ofMillis(200);
+  static final Duration PAUSE = Duration.ofMillis(200);
+
+  private static final Duration ONE_TRY = Duration.ofSeconds(5);
 
   /** A group is forced only once it has had this long to elect a leader by itself. */
   private static final Duration FAIR_TRY = Duration.ofSeconds(5);
@@ -71,6 +74,9 @@ final class ForcedRecovery {
    */
   private boolean lossDeclared;
 
+  /** The declaration that has had no outcome yet, or null. */
+  private Petition removal;
+
   /** The survivors are the nodes that answered the survey. */
   ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
     this.cluster = cluster;
@@ -94,6 +100,7 @@ final class ForcedRecovery {
   private Optional<String> round() throws InterruptedException {
     for (int node : cluster.reports().keySet()) {
       states.put(node, ask(node, List.of("LOST"), lost));
+      requireUnheard(states.get(node));
     }
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
@@ -110,15 +117,37 @@ final class ForcedRecovery {
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
-      Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
-      lossDeclared = true;
+      declareLoss();
       return Optional.of("the lost nodes to be removed");
     }
     recoverShards(leaderless);
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /** Once a node is removed, nothing that it says counts. */
+  private void requireUnheard(RecoveryState state) {
+    for (int node : lost) {
+      if (state.heard().contains(node) && !state.removed().contains(node)) {
+        throw new Exit(
+            Exit.FAILED,
+            "node " + node + " has begun to speak again, so it is not lost. See status.");
+      }
+    }
+  }
+
+  /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
+  private void declareLoss() throws InterruptedException {
+    if (removal == null) {
+      removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
+    }
+    Ruling ruling = removal.put(cluster, ONE_TRY);
+    if (ruling.result() != Ruling.State.PENDING) {
+      Petition.requireDone(ruling);
+      lossDeclared = true;
+      removal = null;
+    }
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -193,7 +222,10 @@ final class ForcedRecovery {
     listener.forcing(new Forced(group, from, survivors.nodes(), survivors.loss()));
     // An earlier recovery may be known only to folders that are not here. The clock orders the two.
     long highest = Math.max(survivors.highestNumber(), System.currentTimeMillis() << CLOCK_SHIFT);
-    ask(from, List.of("FORCE", group, highest), survivors.nodes());
+    ask(
+        from,
+        List.of(survivors.needsSalvage() ? "SALVAGE" : "FORCE", group, highest),
+        survivors.nodes());
     leaderlessSince.remove(group);
   }
 

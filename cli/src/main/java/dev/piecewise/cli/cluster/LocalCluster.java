@@ -171,7 +171,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   /** Unlike the nodes themselves, this knows the folder and process of one that does not answer. */
   public Status status() {
-    return survey().status(id -> process(id).map(ProcessHandle::pid), folder::data);
+    return statusBy(survey());
+  }
+
+  /** The status for an operator, which may take longer to find out. */
+  Status diagnose() {
+    return statusBy(survey().forDiagnosis());
+  }
+
+  private Status statusBy(Survey survey) {
+    return survey.status(id -> process(id).map(ProcessHandle::pid), folder::data);
   }
 
   /** The first status that satisfies a condition, if one does within a time. */

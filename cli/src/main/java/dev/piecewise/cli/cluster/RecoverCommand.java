@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import java.io.IOException;
@@ -60,7 +61,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Survey cluster = Survey.of(target.config());
+    Survey cluster = Survey.of(target.config()).withUnreached();
     requireAccountedFor(cluster);
     if (!accepted) {
       throw new Exit(
@@ -107,7 +108,27 @@ public final class RecoverCommand implements Callable<Integer> {
     if (!reconciliation.done()) {
       throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");
     }
+    awaitDropOfRemoved(cluster, deadline);
     return Exit.HELD;
+  }
+
+  /** Until then, a restart of a group that was not forced would wait for its removed member. */
+  private static void awaitDropOfRemoved(Survey cluster, Instant deadline)
+      throws InterruptedException {
+    ClusterConfig config = cluster.config();
+    while (true) {
+      Survey now = Survey.of(config);
+      config = now.config();
+      if (!now.reports().isEmpty() && !now.listsRemovedNodes()) {
+        return;
+      } else if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.INCONCLUSIVE,
+            "the time ran out while the shards were dropping their removed members. Run recover"
+                + " again.");
+      }
+      Thread.sleep(ForcedRecovery.PAUSE);
+    }
   }
 
   /** A node that is merely away may have the only copy of a write, or of the latest topology. */
@@ -119,6 +140,9 @@ public final class RecoverCommand implements Callable<Integer> {
       Exit.onBadInput(() -> cluster.config().node(node));
       if (cluster.reports().containsKey(node)) {
         throw new Exit(Exit.BAD_INPUT, "node " + node + " answers, so it is not lost.");
+      } else if (cluster.unreached().contains(node)) {
+        throw new Exit(
+            Exit.BAD_INPUT, "other nodes hear from node " + node + ", so it is not lost.");
       }
     }
     List<Integer> away =

@@ -11,9 +11,12 @@ public enum ReplicaCondition {
   /** Its node was declared lost, and the group has not been repaired yet. */
   REMOVED("removed"),
   DOWN("down"),
+  /** It gives this machine no answer, but other nodes hear from it. */
+  UNREACHED("running, but out of reach from here"),
   DISK_HUNG("waiting for a disk that hangs"),
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
+  OLD_LOG("on a log that lacks confirmed writes"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
@@ -38,6 +41,7 @@ public enum ReplicaCondition {
     }
     return switch (copy.get().state()) {
       case NO_LOG -> NO_LOG;
+      case OLD_LOG -> OLD_LOG;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;
       case CAUGHT_UP ->

@@ -30,8 +30,10 @@ import java.util.stream.Stream;
  *
  * @param config with every node that has joined
  * @param atlas the latest that any of them has; the founding one if none answers
+ * @param unreached the nodes that gave no answer but are known to run; see {@link #withUnreached}
  */
-public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport> reports) {
+public record Survey(
+    ClusterConfig config, Atlas atlas, Map<Integer, NodeReport> reports, List<Integer> unreached) {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   /** Learns from one node who the others are. */
@@ -56,7 +58,48 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
             Stream.concat(listed.stream(), atlas.config().nodes().stream().skip(known)).toList());
     reports.keySet().removeIf(id -> config.node(id).removed());
     askAll(config, idsFrom(known, config), patience, reports);
-    return new Survey(config, atlas, reports);
+    return new Survey(config, atlas, reports, List.of());
+  }
+
+  /**
+   * Finds the silent nodes that others still hear from. Those are asked again after a wait, since a
+   * node may have stopped just before this survey.
+   */
+  Survey withUnreached() {
+    List<Integer> witnesses =
+        reports.keySet().stream().filter(id -> !silentHeardBy(reports.get(id)).isEmpty()).toList();
+    if (witnesses.isEmpty()) {
+      return this;
+    }
+    try {
+      Thread.sleep(SILENCE);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    Map<Integer, NodeReport> later = new ConcurrentSkipListMap<>();
+    askAll(config, witnesses, SILENCE, later);
+    List<Integer> heard =
+        later.values().stream()
+            .flatMap(it -> silentHeardBy(it).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return new Survey(config, atlas, reports, heard);
+  }
+
+  private List<Integer> silentHeardBy(NodeReport report) {
+    List<Integer> ids = config.ids();
+    return report.heard().stream()
+        .filter(id -> ids.contains(id) && !reports.containsKey(id))
+        .toList();
+  }
+
+  /** A diagnosis of an outage may advise to give nodes up, and so must know which of them run. */
+  Survey forDiagnosis() {
+    Status status = status();
+    boolean outage =
+        status.directoryState() == Health.UNAVAILABLE || status.count(Health.UNAVAILABLE) > 0;
+    return outage ? withUnreached() : this;
   }
 
   /**
@@ -196,6 +239,14 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
             });
   }
 
+  /** Whether the directory or any shard still has a removed node among its members. */
+  boolean listsRemovedNodes() {
+    return Stream.concat(
+            atlas.directory().stream(),
+            atlas.shards().stream().flatMap(it -> it.replicas().stream()))
+        .anyMatch(node -> config.node(node).removed());
+  }
+
   /** A deposed leader may not know it yet, but its successor has a higher term. */
   private static Optional<Integer> leaderAmong(Map<Integer, Replica> byNode) {
     return byNode.keySet().stream()
@@ -252,7 +303,7 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
     return nodes.stream()
         .filter(reports::containsKey)
         .flatMap(node -> reports.get(node).awaited().stream())
-        .filter(node -> !reports.containsKey(node))
+        .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
         .distinct()
         .sorted()
         .toList();
@@ -262,6 +313,8 @@ public record Survey(ClusterConfig config, Atlas atlas, Map<Integer, NodeReport>
       int node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
     if (config.node(node).removed()) {
       return ReplicaCondition.REMOVED;
+    } else if (unreached.contains(node)) {
+      return ReplicaCondition.UNREACHED;
     }
     return reports.containsKey(node)
         ? ReplicaCondition.of(reports.get(node), Optional.ofNullable(byNode.get(node)), leader)

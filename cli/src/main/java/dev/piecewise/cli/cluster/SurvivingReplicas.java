@@ -19,8 +19,25 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /** Forcing such a group could discard what it commits between our look and our order. */
   boolean mayRecoverByItself() {
-    return isMajority(ReplicaLog::trusted)
-        || logs.stream().anyMatch(log -> log.elected() || log.forcing());
+    boolean mayElect =
+        isMajority(ReplicaLog::trusted) || logs.stream().anyMatch(ReplicaLog::elected);
+    return (mayElect && !hasLostItsTables()) || logs.stream().anyMatch(ReplicaLog::forcing);
+  }
+
+  /** Whether no replica has the commands that the latest log has forgotten. */
+  boolean hasLostItsTables() {
+    long forgotten = logs.stream().max(BY_LOG).map(ReplicaLog::forgotten).orElse(0L);
+    return !logs.isEmpty() && logs.stream().allMatch(log -> reach(log) < forgotten);
+  }
+
+  /** Whether a restart must give up entries that follow a gap. */
+  boolean needsSalvage() {
+    return hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole);
+  }
+
+  /** The position up to which a replica has every command. */
+  private static long reach(ReplicaLog log) {
+    return log.whole() ? Math.max(log.applied(), log.stored()) : log.applied();
   }
 
   /** By the latest log's own members: during a move, the topology cannot say who votes. */
@@ -37,9 +54,13 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /**
    * The replica that has most. That is the one that Raft would elect, unless a table has outlived
-   * its own log and is further on. Empty if every table is lost from under its log.
+   * its own log and is further on. If the latest tables are lost, it is the one that reaches
+   * furthest without a gap.
    */
   Optional<ReplicaLog> best() {
+    if (needsSalvage()) {
+      return logs.stream().max(Comparator.comparing(SurvivingReplicas::reach));
+    }
     List<ReplicaLog> whole = logs.stream().filter(ReplicaLog::whole).toList();
     return whole.stream()
         .max(BY_LOG)
@@ -65,10 +86,13 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   }
 
   ForcedRecovery.Loss loss() {
-    if (isMajority(log -> log.whole() && log.lastIndex() > 0)) {
+    if (!hasLostItsTables()
+        && isMajority(log -> log.whole() && !log.incomplete() && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;
     }
-    return best().filter(log -> log.lastIndex() > 0 || log.applied() > 0).isPresent()
+    return best()
+            .filter(log -> (log.whole() && log.lastIndex() > 0) || log.applied() > 0)
+            .isPresent()
         ? ForcedRecovery.Loss.LATEST_WRITES
         : ForcedRecovery.Loss.EVERYTHING;
   }

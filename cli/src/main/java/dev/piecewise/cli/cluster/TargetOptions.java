@@ -34,6 +34,8 @@ public final class TargetOptions extends FolderOption {
   }
 
   Status status() {
-    return connect == null ? LocalCluster.in(folder()).status() : Survey.of(config()).status();
+    return connect == null
+        ? LocalCluster.in(folder()).diagnose()
+        : Survey.of(config()).forDiagnosis().status();
   }
 }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -111,6 +115,40 @@ class FormerReplicasTest {
       try (var client = cluster.connect(0)) {
         assertThat(insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
       }
+    }
+  }
+
+  /** The old folders and their description know of no other node, and the directory is down. */
+  @Test
+  void removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe() throws Exception {
+    Path image = backups.resolve("image");
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      set(cluster, 0, "old");
+      cluster.run("down").succeeds();
+      DurabilityTest.copy(dir, image);
+      cluster.run("up").succeeds();
+      cluster.run("add", 3).succeeds();
+      FORMER.forEach(node -> cluster.run("drain", node).succeeds());
+      FORMER.forEach(node -> cluster.run("remove", node).succeeds());
+      cluster.awaitHealthy();
+      List.of(0, 1, 2, 4, 5).forEach(cluster::kill);
+
+      var old = new ClusterFolder(image);
+      try {
+        assertThat(Verb.run("up", "--dir", image).exitCode()).isNotZero();
+        cluster.await(
+            "all three have stopped", _ -> FORMER.stream().allMatch(node -> hasStopped(old, node)));
+      } finally {
+        Verb.run("down", "--dir", image);
+      }
+    }
+  }
+
+  private static boolean hasStopped(ClusterFolder folder, int node) {
+    try {
+      return Files.readString(folder.log(node)).contains("has been removed from the cluster");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -5,18 +5,23 @@ import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static dev.piecewise.cli.cluster.PlacementTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One command brings a cluster back after machines or disks are lost, on real processes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -226,6 +231,114 @@ class RecoverTest {
         assertThat(insist(client, "TXN", "t", "UNTIL", "" + until, "ADD", "a", "1").toString())
             .contains("EXPIRED");
       }
+    }
+  }
+
+  @Test
+  void anOldCopyOfALostLogIsNotElectedBesideNewerTables() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=1")) {
+      cluster.killAll();
+      DurabilityTest.copy(cluster.data(0).resolve("log"), backups.resolve("log"));
+      cluster.run("up").succeeds();
+      cluster.awaitHealthy();
+      cluster.kill(2);
+      write(cluster, 0);
+      cluster.killAll();
+      Folders.erase(cluster.data(0).resolve("log"));
+      Folders.erase(cluster.data(1).resolve("log"));
+      DurabilityTest.copy(backups.resolve("log"), cluster.data(0).resolve("log"));
+      List.of(0, 1, 2).forEach(cluster::start);
+
+      cluster.await("it is noticed", _ -> cluster.marks("log below a floor", 0, 1, 2) > 10);
+      Status.Shard shard = cluster.status().shards().getFirst();
+      assertThat(shard.state()).isEqualTo(Health.UNAVAILABLE);
+      assertThat(shard.diagnosis().cure()).contains("recover --accept-data-loss");
+
+      assertThat(recover(cluster).out())
+          .containsPattern("Shard 0 restarts from node [01],.* may be lost");
+      write(cluster, 2);
+      awaitLeader(cluster, 0);
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  /** The log on nodes 0 and 1 has forgotten what only their tables held. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryEndsThoughTheLatestTablesAreLost(boolean thirdToo) throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=1")) {
+      if (!thirdToo) {
+        write(cluster, 0);
+        cluster.kill(2);
+      }
+      try (var client = cluster.connect(0)) {
+        cluster.await(
+            "the logs are cut",
+            _ -> {
+              setMany(client);
+              return cluster.marks("log truncated", 0) > 3 && cluster.marks("log truncated", 1) > 3;
+            });
+      }
+      cluster.killAll();
+      for (int node : thirdToo ? List.of(0, 1, 2) : List.of(0, 1)) {
+        Folders.erase(cluster.data(node).resolve("table"));
+      }
+      List.of(0, 1, 2).forEach(cluster::start);
+
+      assertThat(recover(cluster).out())
+          .containsPattern(
+              thirdToo ? "Shard 0 .* EMPTY" : "Shard 0 restarts from node 2,.* may be lost");
+      write(cluster, 1);
+      awaitLeader(cluster, 0);
+    }
+  }
+
+  @Test
+  void shardsThatKeptTheirQuorumSurviveARestartWithoutTheRemovedNode() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2)) {
+      write(cluster, 0);
+      cluster.kill(2);
+      assertThat(recover(cluster, "--lost", 2, "--json").json().get("forced")).isEmpty();
+
+      cluster.killAll();
+      cluster.run("up").succeeds();
+
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  @Test
+  void nodesThatOnlyTheOperatorCannotReachAreNotGivenUp() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      try (var files = Files.list(dir)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.copy(file, backups.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+      }
+      String description = Files.readString(backups.resolve("cluster.json"));
+      for (int node : List.of(1, 2)) {
+        description = description.replace("127.0.0.1:" + cluster.port(node), "127.0.0.1:" + node);
+      }
+      Files.writeString(backups.resolve("cluster.json"), description);
+
+      assertThat(Verb.run("status", "--dir", backups).succeeds().out())
+          .contains("running, but out of reach from here")
+          .doesNotContain("recover --");
+      Verb.run("recover", "--dir", backups, "--lost", "1,2", "--accept-data-loss")
+          .isRefused("other nodes hear from node 1");
+
+      write(cluster, 1);
+      cluster.awaitHealthy();
+    }
+  }
+
+  private static void setMany(Client client) {
+    try {
+      for (int key = 0; key < 100; key++) {
+        insist(client, "SET", "filler" + key, "x".repeat(1 << 16));
+      }
+    } catch (Exception failure) {
+      throw new AssertionError(failure);
     }
   }
 

@@ -44,6 +44,7 @@ class SurveyTest {
               false,
               7,
               List.of(),
+              List.of(),
               null,
               leading,
               null,

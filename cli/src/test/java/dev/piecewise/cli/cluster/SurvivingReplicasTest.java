@@ -41,6 +41,6 @@ class SurvivingReplicasTest {
 
   private static ReplicaLog log(int node, long last, List<Integer> voters, List<Integer> outgoing) {
     return new ReplicaLog(
-        0, node, 1, false, false, true, true, false, voters, outgoing, 1, last, 5, 5);
+        0, node, 1, false, false, true, false, false, voters, outgoing, 1, last, 0, 5, 5);
   }
 }

@@ -181,6 +181,11 @@ public final class Network implements AutoCloseable {
     return peer(node).isSuspected();
   }
 
+  /** The peers that have spoken to this node in the last second and a half, in order. */
+  public List<Integer> heard() {
+    return peers.values().stream().filter(Peer::isHeard).map(Peer::node).sorted().toList();
+  }
+
   public Outbox newOutbox() {
     return new Outbox(this, codec.newEncoder());
   }

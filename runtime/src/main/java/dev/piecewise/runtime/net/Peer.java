@@ -28,6 +28,9 @@ final class Peer {
   private static final int PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 200;
 
+  /** A running node speaks to some other node every second. */
+  private static final int HEARD_TICKS = 60;
+
   /** TCP backs off for a long time after a cut, so a new connection heals sooner than the old. */
   private static final int HANG_UP_TICKS = 40;
 
@@ -47,6 +50,7 @@ final class Peer {
   private final AtomicReference<InetSocketAddress> address = new AtomicReference<>();
   private volatile boolean lookingUp;
   private volatile boolean suspected;
+  private volatile boolean heard;
 
   /** Has finished its handshake. */
   private Channel current;
@@ -105,6 +109,10 @@ final class Peer {
 
   boolean isSuspected() {
     return suspected;
+  }
+
+  boolean isHeard() {
+    return heard && !suspected;
   }
 
   boolean hasRoom() {
@@ -192,6 +200,7 @@ final class Peer {
     boolean wanted = watchers.get() > 0 || sentSinceHeard;
     Channel channel = current != null ? current : dialling;
     quietTicks++;
+    heard = current != null && quietTicks <= HEARD_TICKS;
     ticksUntilLookup = Math.max(0, ticksUntilLookup - 1);
     patience.tick();
     if (channel == null) {

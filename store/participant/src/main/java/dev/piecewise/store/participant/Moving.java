@@ -3,7 +3,6 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
-import java.util.List;
 
 /**
  * A shard's side of a move. The table does the work. This logs the move's epoch first, so that a
@@ -29,10 +28,7 @@ final class Moving {
     epoch = stored.epoch();
   }
 
-  /**
-   * One order is logged at a time. So by the time that the table is asked for its members, it has
-   * given any answer that it will give to all but the order before, and those cannot be confused.
-   */
+  /** One order is logged at a time. */
   void take(Resharding.Move order, Context context) {
     if (order.epoch() < epoch || write != 0) {
       return;
@@ -54,12 +50,12 @@ final class Moving {
     if (number == write) {
       write = 0;
       context.send(
-          context.self(Table.REPLICA), new Table.ChangeMembers(desk.reign, move.members()));
+          context.self(Table.REPLICA), new Table.ChangeMembers(desk.reign, move.members(), epoch));
     }
   }
 
-  void changed(List<Integer> members, Context context) {
-    if (write == 0 && members.equals(move.members())) {
+  void changed(long answered, Context context) {
+    if (answered == epoch) {
       context.mark("moved");
       done = true;
       report(context);

@@ -180,7 +180,7 @@ public final class Participant implements Machine<Object> {
       }
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
-      case Table.MembersChanged changed -> reign.membersChanged(changed.members(), context);
+      case Table.MembersChanged changed -> reign.membersChanged(changed.epoch(), context);
       case Table.Rows rows -> {
         reign.found(Question.withId(rows.id()), rows.rows(), context);
         serveEarly(context);

@@ -220,8 +220,8 @@ final class Reign {
     moveOn(context);
   }
 
-  void membersChanged(List<Integer> members, Context context) {
-    moving.changed(members, context);
+  void membersChanged(long epoch, Context context) {
+    moving.changed(epoch, context);
   }
 
   void written(long number, Context context) {

@@ -188,6 +188,10 @@ final class Clerk {
         return refusal(Reason.NO_SUCH_NODE, node);
       }
     }
+    // A node that has just died is still taken for up, so the request waits and is not refused.
+    if (!nodes.stream().allMatch(roll::isDown)) {
+      return new Later();
+    }
     register.skipEpochs();
     for (int node : chart().remaining(nodes)) {
       register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);

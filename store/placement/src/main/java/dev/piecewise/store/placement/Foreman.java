@@ -84,7 +84,7 @@ final class Foreman {
       tell(group, move, context);
     } else if (ownMove != group.epoch()) {
       ownMove = group.epoch();
-      register.moveTo(to, context);
+      register.moveTo(to, group.epoch(), context);
     }
   }
 
@@ -108,10 +108,8 @@ final class Foreman {
     return register.draft().tasks() < before;
   }
 
-  void directoryMoved(List<Integer> members, Context context) {
-    taskOf(ownMove)
-        .filter(group -> group.destination().equals(members))
-        .ifPresent(group -> endMove(group, context));
+  void directoryMoved(long epoch, Context context) {
+    taskOf(epoch).ifPresent(group -> endMove(group, context));
   }
 
   private Optional<Group> taskOf(long epoch) {
@@ -133,7 +131,7 @@ final class Foreman {
         receiptFor(group)
             .filter(receipt -> ((Change.Move) receipt.change()).to().containsAll(to))
             .isPresent();
-    register.put(group.settledOn(to, group.pinned() || asAsked));
+    register.put(group.moved(group.pinned() || asAsked));
     end(group, asAsked ? new Outcome.Done() : new Outcome.RolledBack());
     context.mark(group.id() == Group.DIRECTORY ? "directory moved" : "shard moved");
   }

@@ -127,6 +127,7 @@ public final class Host implements Machine<Object> {
       sync.askAll(chart, context);
     }
     report(context);
+    tellTheRemoved(context);
     context.setTimer(new Tick(), settings.tick());
   }
 
@@ -139,6 +140,8 @@ public final class Host implements Machine<Object> {
         context.send(Post.HOST.at(node), reply);
         if (sync != null) {
           sync.askBack(node, chart, context);
+        } else if (known > chart.epoch()) {
+          TopologySync.ask(node, chart, context);
         }
       }
       case Post.QueryReply reply -> {
@@ -178,6 +181,7 @@ public final class Host implements Machine<Object> {
         reportedTo = leader;
         leader = Post.HEARSAY;
         report(context);
+        tellTheRemoved(context);
         if (sync != null) {
           sync.tick();
           sync.askAll(chart, context);
@@ -199,6 +203,11 @@ public final class Host implements Machine<Object> {
       if (chart.with(changes).fingerprint() == news.fingerprint()) {
         adopt(changes, context);
       }
+    }
+    int self = context.self().node();
+    if (news.isWhole() && news.changes().isRemoved(self) && !chart.isRemoved(self)) {
+      // It has gone on from an old disk by itself. The watchers stop the node.
+      setting.watchers().forEach(watcher -> context.send(watcher, news.changes()));
     }
     boolean caughtUp =
         chart.epoch() > news.changes().epoch() || chart.fingerprint() == news.fingerprint();
@@ -272,6 +281,21 @@ public final class Host implements Machine<Object> {
     tell(
         new Post.Report(context.self().node(), setting.addresses(), chart.epoch(), ready, unsure),
         context);
+  }
+
+  /**
+   * A removed node may boot from an old disk on which it knows only other removed nodes, and would
+   * then take the silence for a power cut. It must hear better before its {@link TopologySync}
+   * ends, also while the directory has no leader.
+   */
+  private void tellTheRemoved(Context context) {
+    if (reportedTo == Post.HEARSAY || directory().contains(context.self().node())) {
+      for (int node : chart.removedAtTheirOwnAddress()) {
+        if (node != context.self().node()) {
+          context.send(Post.HOST.at(node), hearsay(Chart.NONE.epoch()));
+        }
+      }
+    }
   }
 
   private void askAround(Context context) {

@@ -74,8 +74,9 @@ final class Planner {
             .toList();
     IntPredicate alive = node -> !roll.isDead(node);
     IntPredicate welcome = node -> chart.member(node).orElseThrow().role() == Member.Role.HOLDER;
-    return mend(idle, loads, alive)
-        .map(marked("repair begun", context))
+    return dropRemoved(idle, chart)
+        .map(marked("removed member dropped", context))
+        .or(() -> mend(idle, loads, alive).map(marked("repair begun", context)))
         .or(() -> mend(idle, loads, welcome).map(marked("drain move begun", context)))
         .or(() -> balance(idle, loads).map(marked("balancing move begun", context)));
   }
@@ -88,9 +89,17 @@ final class Planner {
   }
 
   /**
-   * Also fills up a group that was founded when the cluster had too few nodes, or that lists
-   * removed ones.
+   * A log that still names a removed node would wait for it after a restart. Dropping it needs no
+   * spare and no copy, so it comes before the repair.
    */
+  private static Optional<Group> dropRemoved(List<Group> idle, Chart chart) {
+    return idle.stream()
+        .filter(group -> group.members().stream().anyMatch(chart::isRemoved))
+        .map(group -> group.aimedAt(chart.remaining(group.members())))
+        .findFirst();
+  }
+
+  /** Also fills up a group that has too few members. */
   private Optional<Group> mend(List<Group> idle, Loads loads, IntPredicate mayStay) {
     return idle.stream()
         .flatMap(
@@ -98,9 +107,7 @@ final class Planner {
                 loads
                     .mend(group.members(), mayStay)
                     .filter(
-                        to ->
-                            !to.equals(register.draft().remaining(group.members()))
-                                && to.stream().noneMatch(roll::isDead))
+                        to -> !to.equals(group.members()) && to.stream().noneMatch(roll::isDead))
                     .map(group::aimedAt)
                     .stream())
         .filter(this::fits)

@@ -53,7 +53,11 @@ public final class Post {
    * @param freshFor no later chart had been shown to anyone when this incarnation started
    */
   public record News(long fingerprint, Chart changes, int leader, Optional<Long> freshFor)
-      implements ToHost {}
+      implements ToHost {
+    boolean isWhole() {
+      return changes.fingerprint() == fingerprint;
+    }
+  }
 
   /** From a host that gets no answer from the directory, or is in its {@link TopologySync}. */
   public record Query(int node, long known, long incarnation) implements ToHost {}

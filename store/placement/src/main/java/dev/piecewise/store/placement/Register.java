@@ -181,8 +181,8 @@ final class Register {
     return confirmations;
   }
 
-  void moveTo(List<Integer> members, Context context) {
-    ask(new Table.ChangeMembers(reign, members), context);
+  void moveTo(List<Integer> members, long epoch, Context context) {
+    ask(new Table.ChangeMembers(reign, members, epoch), context);
   }
 
   static void send(Post.Relay answer, Context context) {

@@ -105,10 +105,10 @@ final class Reign {
     }
   }
 
-  /** The directory's own log has these members. */
-  void moved(List<Integer> members, Context context) {
+  /** The directory's own log has made the move of this epoch. */
+  void moved(long epoch, Context context) {
     if (abreast) {
-      foreman.directoryMoved(members, context);
+      foreman.directoryMoved(epoch, context);
       register.flush(context);
     }
   }
@@ -177,7 +177,7 @@ final class Reign {
     }
   }
 
-  /** A removed node is told of its removal, and then only answered. */
+  /** A removed node is told of its removal here, and by the hosts from then on. */
   private void announce(long since, Context context) {
     Post.News news = news(since, Optional.empty(), context);
     register.committed().members().stream()

@@ -75,7 +75,7 @@ final class Roll {
     return isMinority(members, this::isDead);
   }
 
-  /** A group's log does not count a member that was declared lost. */
+  /** A member that was declared lost is about to be dropped from its group's log. */
   private boolean isMinority(List<Integer> members, Predicate<Integer> absent) {
     List<Integer> voters = register.draft().remaining(members);
     return 2 * voters.stream().filter(absent).count() < voters.size();

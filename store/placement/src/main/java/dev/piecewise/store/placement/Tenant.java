@@ -42,8 +42,8 @@ public final class Tenant implements Machine<Object> {
           context.send(context.self(Resharding.SHARD), new Resharding.Chart(map));
         }
       }
-      case Tenancy.Listed(boolean alone) ->
-          context.send(context.self(Log.REPLICA), new Log.Listed(alone));
+      case Tenancy.Listed(long membersEpoch, List<Integer> hosts) ->
+          context.send(context.self(Log.REPLICA), new Log.Listed(membersEpoch, hosts));
       case Tenancy.Leave() -> context.send(context.self(Log.REPLICA), new Log.Retire());
       case Log.Erased() -> {
         Ref<?> self = context.self();

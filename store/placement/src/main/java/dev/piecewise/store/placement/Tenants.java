@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -21,8 +22,8 @@ final class Tenants {
   private final TreeSet<Integer> running = new TreeSet<>();
   private final TreeSet<Integer> leaving = new TreeSet<>();
 
-  /** Those running ones that have been told that they are listed. */
-  private final TreeSet<Integer> listed = new TreeSet<>();
+  /** What those running ones that are listed were last told. */
+  private final TreeMap<Integer, Tenancy.Listed> listed = new TreeMap<>();
 
   /** Those that it should lead come first, so that they are dealt evenly to its threads. */
   static List<Integer> wantedOn(int node, Chart chart) {
@@ -72,11 +73,11 @@ final class Tenants {
 
   /** The chart is no older than this start, so the replicas that it lists are not former ones. */
   void list(Chart chart, Context context) {
-    for (int group : wantedOn(context.self().node(), chart)) {
-      if (!leaving.contains(group) && listed.add(group)) {
-        List<Integer> members = chart.remaining(chart.group(group).orElseThrow().members());
-        boolean alone = members.equals(List.of(context.self().node()));
-        context.send(tenant(group, context), new Tenancy.Listed(alone));
+    for (int id : wantedOn(context.self().node(), chart)) {
+      Group group = chart.group(id).orElseThrow();
+      var listing = new Tenancy.Listed(group.membersEpoch(), chart.remaining(group.hosts()));
+      if (!leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
+        context.send(tenant(id, context), listing);
       }
     }
   }

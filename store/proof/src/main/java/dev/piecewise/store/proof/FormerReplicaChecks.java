@@ -42,6 +42,8 @@ final class FormerReplicaChecks {
   static List<Check> all() {
     return List.of(
         afterAMove(),
+        duringAMoveBack(),
+        duringGrowth(),
         afterGrowth("store.former-sole-member", FORMER, "three"),
         afterGrowth("store.former-sole-member.pair", List.of(0, 1), "two"));
   }
@@ -62,7 +64,7 @@ final class FormerReplicaChecks {
         .invariant(
             "a restored replica never elects itself alone",
             view -> elected(view).noneMatch(it -> it.members().everyone().size() == 1))
-        .reachesMark("old disk of a sole member")
+        .reachesMark("log below a floor")
         .search(
             Search.deep(BOUNDS.crashes(1).damagedDisks(1), 300, 300)
                 .from(grown, hasGrown, Search.deep(BOUNDS, 200, 4_000), 2));
@@ -96,6 +98,77 @@ final class FormerReplicaChecks {
                     4));
   }
 
+  /**
+   * The topology lists the former nodes again, so only its epoch tells their logs from new ones.
+   */
+  private static Check duringAMoveBack() {
+    List<Change> moves =
+        List.of(
+            new Change.Move(Group.DIRECTORY, CURRENT),
+            new Change.Move(0, CURRENT),
+            new Change.Move(0, FORMER));
+    String begun = "the shard has begun to move back";
+    Search restoring =
+        Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
+            .from(begun, FormerReplicaChecks::isMovingBack, Search.deep(BOUNDS, 200, 6_000), 2);
+    return Check.named("store.former-replicas.moved-back")
+        .of(Resharded.store(SITES, Sites.CALM))
+        .within(
+            Placements.anyOperator(SITES.nodes(), moves, 1)
+                .watchedBy("restored nodes", RestoredNodes::new))
+        .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0, 1, 2))
+        .damageOnlyWhen(begun, FormerReplicaChecks::isMovingBack)
+        .invariant(
+            "no log from before a move is elected after it",
+            view -> elected(view).noneMatch(it -> it.members().epoch() == 0))
+        .reachesMark("log below a floor")
+        .search(
+            Search.deep(BOUNDS, 100, 600)
+                .from(
+                    "all three former nodes are back on old disks",
+                    view -> isMovingBack(view) && areOnFoundingDisks(view),
+                    restoring,
+                    4));
+  }
+
+  /** The topology has the former nodes as guests, and no log has them as members yet. */
+  private static boolean isMovingBack(View view) {
+    Chart latest = view.only(TrueCharts.class).latest();
+    return view.only(AnyOperator.class).outcomes().size() == GROUPS.size()
+        && latest.group(0).orElseThrow().hosts().size() == SITES.nodes().size()
+        && CURRENT.stream().allMatch(node -> stored(node, view).equals(latest))
+        && Cluster.started(view, Group.nameOf(0), CURRENT).stream()
+            .allMatch(it -> it.status().members().everyone().equals(CURRENT));
+  }
+
+  /** The shard's log has grown, and the topology may not say so yet. */
+  private static Check duringGrowth() {
+    String grown = "the shard's log has two members, and the topology one";
+    var sites = new Sites(Sites.of(2, List.of(1), List.of(List.of(0))).founding(), 2, 0);
+    Predicate<View> hasGrown =
+        view ->
+            Cluster.started(view, Group.nameOf(0), List.of(1)).stream()
+                    .anyMatch(
+                        it ->
+                            it.status().members().everyone().size() == 2
+                                && !it.status().members().isChanging())
+                && view.only(TrueCharts.class).latest().group(0).orElseThrow().task().isPresent();
+    return Check.named("store.former-sole-member.mid-move")
+        .of(Resharded.store(sites, Sites.CALM))
+        .within(
+            Placements.anyOperator(sites.nodes(), List.of(), 0)
+                .watchedBy("restored nodes", RestoredNodes::new))
+        .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0))
+        .damageOnlyWhen(grown, hasGrown)
+        .invariant(
+            "a restored replica never elects itself alone",
+            view -> elected(view).noneMatch(it -> it.members().everyone().size() == 1))
+        .reachesMark("sole member waits for its guests")
+        .search(
+            Search.deep(BOUNDS.crashes(1).damagedDisks(1), 300, 300)
+                .from(grown, hasGrown, Search.deep(BOUNDS, 200, 4_000), 2));
+  }
+
   private static final class RestoredNodes implements Monitor {
     private final TreeSet<Integer> nodes = new TreeSet<>();
 
@@ -122,8 +195,11 @@ final class FormerReplicaChecks {
   }
 
   private static boolean areRestored(View view) {
-    return hasMoved(view)
-        && FORMER.stream().allMatch(node -> stored(node, view).equals(SITES.founding()))
+    return hasMoved(view) && areOnFoundingDisks(view);
+  }
+
+  private static boolean areOnFoundingDisks(View view) {
+    return FORMER.stream().allMatch(node -> stored(node, view).equals(SITES.founding()))
         && view.only(RestoredNodes.class).nodes.size() == FORMER.size();
   }
 

@@ -160,8 +160,8 @@ final class Delivery {
     tell(new Log.Confirmed(reigns, id), context);
   }
 
-  void membersChanged(List<Integer> members, Context context) {
-    tell(new Log.MembersChanged(reigns, members), context);
+  void membersChanged(List<Integer> members, long epoch, Context context) {
+    tell(new Log.MembersChanged(reigns, members, epoch), context);
   }
 
   /** Whether the client has saved enough for {@link #forgetSaved} to be worth a try. */

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds a leader when there is none. A replica first polls the others, so that one that cannot win
@@ -28,9 +28,6 @@ final class Election {
 
   /** Who is in favour in this phase, this replica included. */
   private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
-
-  /** Those in favour of a poll that have no log. */
-  private final TreeSet<Integer> blank = new TreeSet<>();
 
   private Phase phase = Phase.WAITING;
 
@@ -54,7 +51,7 @@ final class Election {
   }
 
   /** An election that needs every member may have been waiting for just this one. */
-  void onListed(Context context) {
+  void onStandingChanged(Context context) {
     if (phase != Phase.STANDING) {
       poll(context);
     }
@@ -76,7 +73,7 @@ final class Election {
     await(context);
     if (mayStand()) {
       enter(Phase.POLLING);
-      tellOthers(ownPoll(), context);
+      tellOthers(polled(), ownPoll(), context);
       onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
     }
   }
@@ -92,10 +89,9 @@ final class Election {
     }
     int comparison = poll.last().compareTo(log.furthest());
     boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
-    if (comparison > 0 || (comparison == 0 && yields)) {
+    if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll)) {
       enter(Phase.WAITING);
-      var support = new Raft.Support(poll.term(), self.witness());
-      self.send(poll.candidate(), isBlank() ? new Raft.BlankSupport(support) : support, context);
+      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
     } else if (phase == Phase.POLLING) {
       // The other may have ignored our poll, because it still had a leader then.
       self.send(poll.candidate(), ownPoll(), context);
@@ -104,48 +100,53 @@ final class Election {
     }
   }
 
+  /** A learner cannot stand, so it objects only to a log that lacks what it knows is committed. */
+  private boolean hasNoBetterOffer(Raft.Poll poll) {
+    return !mayStand()
+        && poll.last().compareTo(log.pointAt(log.commitIndex())) >= 0
+        && log.furthest().equals(last());
+  }
+
   void onSupport(Raft.Support support, Context context) {
-    if (isAwaited(support)) {
-      blank.remove(support.from().node());
-      standIfSupported(support, context);
-    }
-  }
-
-  void onBlankSupport(Raft.Support support, Context context) {
-    if (isAwaited(support)) {
-      blank.add(support.from().node());
-      standIfSupported(support, context);
-    }
-  }
-
-  private boolean isAwaited(Raft.Support support) {
-    return phase == Phase.POLLING && support.term() == self.term() + 1;
-  }
-
-  /**
-   * Everyone is a quorum only while one disk at most is damaged. If a majority of the logs are seen
-   * to be lost, a commit may have been on those alone, and only an operator may give it up.
-   */
-  private void standIfSupported(Raft.Support support, Context context) {
-    if (!count(support.from())) {
+    if (phase != Phase.POLLING
+        || support.term() != self.term() + 1
+        || !count(support.from(), context)) {
       return;
     }
-    if (self.isWronglyAlone()) {
-      context.mark("old disk of a sole member");
-    } else if (log.members().hasMajorityIn(blank) && !self.isForced()) {
-      context.mark("too many logs lost");
+    if (mayHaveBeenOutgrown()) {
+      context.mark("sole member waits for its guests");
     } else {
       stand(context);
     }
   }
 
-  private boolean isBlank() {
-    return !self.isTrusted() && log.members().equals(Membership.UNKNOWN);
+  /**
+   * A sole member has no fellow to remember for it. On an old disk it may have missed a move that
+   * the topology does not yet show to have ended, so every node of that move must agree.
+   */
+  private boolean mayHaveBeenOutgrown() {
+    return hasSoleMember()
+        && inFavour.get(log.members().voters().getFirst()).isSuspect()
+        && !self.isForced()
+        && !(self.isListed() && inFavour.keySet().containsAll(self.hosts()));
+  }
+
+  private boolean hasSoleMember() {
+    return log.members().everyone().size() == 1;
+  }
+
+  private List<Integer> polled() {
+    List<Integer> members = log.members().everyone();
+    return hasSoleMember()
+        ? Stream.concat(members.stream(), self.hosts().stream()).distinct().toList()
+        : members;
   }
 
   /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
   void onHandover(Context context) {
-    if (mayStand() && !self.isWronglyAlone()) {
+    if (hasSoleMember() && !self.isTrusted()) {
+      poll(context);
+    } else if (mayStand()) {
       stand(context);
     }
   }
@@ -163,8 +164,9 @@ final class Election {
     if (phase != Phase.STANDING || term != self.term()) {
       return false;
     }
-    tellOthers(new Raft.VoteRequest(term, self.node(), self.incarnation(), last()), context);
-    return count(self.witness());
+    var request = new Raft.VoteRequest(term, self.node(), self.incarnation(), last());
+    tellOthers(log.members().everyone(), request, context);
+    return count(self.witness(), context);
   }
 
   /** The request has just brought this replica into its term, so the vote is still free. */
@@ -177,26 +179,43 @@ final class Election {
   }
 
   /** Returns whether this replica has won. */
-  boolean onVote(Raft.Vote vote) {
+  boolean onVote(Raft.Vote vote, Context context) {
     return phase == Phase.STANDING
         && vote.term() == self.term()
         && vote.candidateIncarnation() == self.incarnation()
-        && count(vote.from());
+        && count(vote.from(), context);
   }
 
   Collection<Witness> voters() {
     return List.copyOf(inFavour.values());
   }
 
-  private boolean count(Witness witness) {
+  /**
+   * Returns whether a quorum is in favour. Everyone is a quorum only while one disk at most is
+   * damaged. If a majority of the logs are seen to be lost, a commit may have been on those alone,
+   * and only an operator may give it up.
+   */
+  private boolean count(Witness witness, Context context) {
     if ((witness.isSuspect() && !witness.listed()) || log.lastMark().fences(witness)) {
       return false;
     }
+    if (!witness.floor().isHeldBy(log, context.disk())) {
+      context.mark("log below a floor");
+      return false;
+    }
     inFavour.put(witness.node(), witness);
+    if (!self.isForced() && log.members().hasMajority(this::isRefilling)) {
+      context.mark("too many logs lost");
+      return false;
+    }
     return log.members()
         .isQuorum(
             inFavour::containsKey,
             node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
+  }
+
+  private boolean isRefilling(int node) {
+    return inFavour.containsKey(node) && inFavour.get(node).refilling();
   }
 
   /** Until its removal commits, a replica may have the only log that can win (§4.2.2). */
@@ -217,8 +236,8 @@ final class Election {
     return log.pointAt(log.lastIndex());
   }
 
-  private void tellOthers(Raft.Message message, Context context) {
-    for (int node : log.members().everyone()) {
+  private void tellOthers(List<Integer> nodes, Raft.Message message, Context context) {
+    for (int node : nodes) {
       if (node != self.node()) {
         self.send(node, message, context);
       }
@@ -228,7 +247,6 @@ final class Election {
   private void enter(Phase next) {
     phase = next;
     inFavour.clear();
-    blank.clear();
   }
 
   private void backOff(Context context) {

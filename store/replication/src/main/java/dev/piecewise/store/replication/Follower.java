@@ -45,7 +45,8 @@ final class Follower {
     log.commitUpTo(Math.min(append.commit(), verified));
     forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
     if (append.cleared().filter(cleared -> cleared.incarnation() == self.incarnation()).isPresent()
-        && client.hasCaughtUp()) {
+        && client.hasCaughtUp()
+        && self.floor().isHeldBy(log, context.disk())) {
       self.becomeTrusted(append.cleared().orElseThrow(), context);
     }
     // New entries are acknowledged once they are synced, but a read need not wait for the disk.

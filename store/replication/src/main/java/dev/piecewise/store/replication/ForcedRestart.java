@@ -36,6 +36,9 @@ final class ForcedRestart {
   /** The client must not skip until a crash would resume this restart. */
   private boolean durable;
 
+  /** Whether the client may skip a gap. After a crash, the operator must say so again. */
+  private boolean salvage;
+
   private ForcedRestart(Standing self, StoredLog log, Delivery client, Mark target) {
     this.self = self;
     this.log = log;
@@ -48,13 +51,14 @@ final class ForcedRestart {
     Require.ofSender(request.members().contains(self.node()), "a forced replica is a member");
     long own = Math.max(self.term(), Math.max(log.lastIndex(), client.applied()));
     long start = Math.max(own, request.highest()) + GAP;
-    var target =
-        new Mark(
-            start, start, start, Membership.of(request.members()), log.lastMark().registrations());
+    Membership members = Membership.of(request.members()).since(self.floor().membersEpoch());
+    var target = new Mark(start, start, start, members, log.lastMark().registrations());
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);
     context.disk().sync(Reminder.Plain.RESTART_SYNCED);
-    return new ForcedRestart(self, log, client, target);
+    var restart = new ForcedRestart(self, log, client, target);
+    restart.salvage = request.salvage();
+    return restart;
   }
 
   /** The restart that a crash interrupted, or null. */
@@ -76,7 +80,10 @@ final class ForcedRestart {
     if (!durable) {
       return false;
     }
-    if (client.hasGap()) {
+    if (client.hasGap() && salvage) {
+      client.skipTo(target.position(), context);
+      return false;
+    } else if (client.hasGap()) {
       context.mark("forced restart given up");
     } else if (client.hasSaved(target.position())) {
       log.restartFrom(target, context.disk());

@@ -47,7 +47,7 @@ final class Leader {
     peers.track(List.of(), context);
     voters.stream()
         .filter(voter -> peers.at(voter.node()) != null)
-        .forEach(voter -> peers.at(voter.node()).meet(voter));
+        .forEach(voter -> peers.at(voter.node()).meet(voter, context.disk()));
     var present = new ArrayList<>(voters);
     present.add(self.witness());
     append(nextMark(log.members()).registering(present), context);
@@ -100,13 +100,12 @@ final class Leader {
   }
 
   /** The mark makes even a request for the present members wait for a commit. */
-  void changeMembers(List<Integer> members, Context context) {
+  void changeMembers(List<Integer> members, long epoch, Context context) {
     Require.ofSender(
         !members.isEmpty() && members.stream().distinct().count() == members.size(),
         "members are one or more different nodes");
-    succession.want(members);
     peers.track(members, context);
-    appendMark(log.members(), context);
+    appendMark(succession.want(members, epoch), context);
   }
 
   /** The leader's own sync runs alongside those of its followers (§10.2.1). */
@@ -145,7 +144,7 @@ final class Leader {
     if (peer == null) {
       return;
     }
-    peer.meet(reply.from());
+    peer.meet(reply.from(), context.disk());
     peer.onReply(reply, news(), context);
     if (shouldRegister(reply, peer, context)) {
       append(nextMark(log.members()).registering(List.of(reply.from())), context);
@@ -211,6 +210,11 @@ final class Leader {
         log.commitUpTo(held);
       }
     } while (clearSuspects(context));
+    if (self.isForced()
+        && self.isTrusted()
+        && peers.all().stream().allMatch(Peer::knowsItIsTrusted)) {
+      self.endRecovery();
+    }
     confirmReign(context);
     moveMembers(context);
   }
@@ -223,7 +227,7 @@ final class Leader {
         && log.durableIndex() >= openingIndex
         && client.isWhole()) {
       self.becomeTrusted(log.lastMark().registrationOf(self.node()), context);
-      any = true;
+      any = self.isTrusted();
     }
     for (Peer peer : peers.all()) {
       if (peer.tryToClear()) {
@@ -246,7 +250,7 @@ final class Leader {
 
   private void moveMembers(Context context) {
     if (succession.isAchieved()) {
-      client.membersChanged(succession.wanted(), context);
+      client.membersChanged(succession.wanted(), succession.wantedEpoch(), context);
       succession.finish();
       context.mark("members changed");
     }

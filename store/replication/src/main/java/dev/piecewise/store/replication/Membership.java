@@ -3,7 +3,6 @@ package dev.piecewise.store.replication;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -15,8 +14,9 @@ import java.util.stream.Stream;
  * @param voters the first is the preferred leader
  * @param outgoing the previous voters while a change is under way, when a quorum of each list is
  *     needed (joint consensus, §4.3); otherwise empty
+ * @param epoch that of the client's request which named these voters
  */
-public record Membership(List<Integer> voters, List<Integer> outgoing) {
+public record Membership(List<Integer> voters, List<Integer> outgoing, long epoch) {
   /** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
   static final Membership UNKNOWN = of(List.of());
 
@@ -26,7 +26,12 @@ public record Membership(List<Integer> voters, List<Integer> outgoing) {
   }
 
   static Membership of(List<Integer> voters) {
-    return new Membership(voters, List.of());
+    return new Membership(voters, List.of(), 0);
+  }
+
+  /** An epoch never goes back. */
+  Membership since(long requested) {
+    return new Membership(voters, outgoing, Math.max(epoch, requested));
   }
 
   public boolean isChanging() {
@@ -49,9 +54,9 @@ public record Membership(List<Integer> voters, List<Integer> outgoing) {
   }
 
   /** Whether some nodes could have committed an entry by themselves, in either list. */
-  boolean hasMajorityIn(Set<Integer> nodes) {
+  boolean hasMajority(IntPredicate condition) {
     return Stream.of(voters, outgoing)
-        .anyMatch(list -> 2 * list.stream().filter(nodes::contains).count() > list.size());
+        .anyMatch(list -> 2 * list.stream().filter(condition::test).count() > list.size());
   }
 
   /** The highest number that a quorum has reached, or 0. */

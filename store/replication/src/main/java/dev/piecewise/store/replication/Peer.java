@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class Peer {
    * process with the same id a live one. The log's registration decides whether it counts.
    */
   private Witness witness;
+
+  /** Whether this log held that incarnation's floor when it first heard of it. */
+  private boolean holdsItsFloor = true;
 
   /** The registration by which this leader has cleared that incarnation, until it knows. */
   private Registration cleared;
@@ -65,13 +69,22 @@ final class Peer {
     return witness != null && cleared == null && log.lastMark().fences(witness);
   }
 
-  private boolean knowsItIsTrusted() {
-    return log.lastMark().trusts(witness);
+  boolean knowsItIsTrusted() {
+    return witness != null && log.lastMark().trusts(witness);
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */
   boolean isUnlisted() {
     return witness != null && !witness.listed() && !isTrusted();
+  }
+
+  /** Whether it knows of a commit that this log lacks, so that no quorum may include it. */
+  boolean objects() {
+    return witness != null && !(holdsItsFloor && witness.floor().isReachedByMembersOf(log));
+  }
+
+  boolean isRefilling() {
+    return witness != null && witness.refilling() && !isTrusted();
   }
 
   boolean isReachable() {
@@ -85,11 +98,15 @@ final class Peer {
 
   /** Whether it says itself that it is trusted, and is within a window of an index. */
   boolean keepsUpWith(long index) {
-    return witness != null && knowsItIsTrusted() && isReachable() && pipeline.hasSent(index);
+    return knowsItIsTrusted() && isReachable() && pipeline.hasSent(index);
   }
 
-  void meet(Witness from) {
-    if (witness != null && witness.incarnation() == from.incarnation()) {
+  void meet(Witness from, Disk disk) {
+    boolean isNew = witness == null || witness.incarnation() != from.incarnation();
+    if (isNew || (from.listed() && !witness.listed())) {
+      holdsItsFloor = from.floor().isHeldBy(log, disk);
+    }
+    if (!isNew) {
       if (!from.isSuspect()) {
         witness = from;
         cleared = knowsItIsTrusted() ? null : cleared;
@@ -106,7 +123,7 @@ final class Peer {
 
   /** Clears a suspect that holds its entry, once that has committed. Returns whether it did. */
   boolean tryToClear() {
-    if (witness == null || isTrusted() || !log.lastMark().registers(witness)) {
+    if (witness == null || isTrusted() || objects() || !log.lastMark().registers(witness)) {
       return false;
     }
     if (Math.min(matched(), log.commitIndex()) < log.lastMark().epochOf(node)) {

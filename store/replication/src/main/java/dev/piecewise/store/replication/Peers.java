@@ -60,9 +60,17 @@ final class Peers {
 
   /** Whether no quorum may include a member, not even that of all the members. */
   private boolean isExcluded(int node) {
+    if (isRefilling(node) && !self.isForced() && log.members().hasMajority(this::isRefilling)) {
+      return true;
+    }
     return node == self.node()
-        ? self.isUnlisted() || self.isFenced()
-        : at(node).isUnlisted() || at(node).isFenced();
+        ? self.isUnlisted() || self.isFenced() || !self.floor().isReachedByMembersOf(log)
+        : at(node).isUnlisted() || at(node).isFenced() || at(node).objects();
+  }
+
+  /** If most are, a later leader may have committed on the logs that they lost. */
+  private boolean isRefilling(int node) {
+    return node == self.node() ? log.isRefilling() : at(node).isRefilling();
   }
 
   boolean hasReachableQuorumWithout(int spared) {

@@ -18,9 +18,6 @@ public final class Raft {
   /** Yes to a {@link Poll}. A no is silence. */
   public record Support(long term, Witness from) implements Message {}
 
-  /** Yes, from a suspect whose log has nothing at all, and so was probably lost. */
-  public record BlankSupport(Support support) implements Message {}
-
   public record VoteRequest(long term, int candidate, long incarnation, Point last)
       implements Message {}
 

@@ -20,6 +20,9 @@ sealed interface Reminder {
 
   record FollowerSuspected(int node) implements Reminder {}
 
+  /** A replica that began with no log has durably noted that this registration cleared it. */
+  record Refilled(Registration cleared) implements Reminder {}
+
   /** The term in which this replica stands is durable. */
   record CandidacySynced(long term) implements Reminder {}
 

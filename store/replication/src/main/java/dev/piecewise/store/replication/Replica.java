@@ -62,6 +62,8 @@ public final class Replica implements Machine<Object> {
         client.isReigning(),
         leader != null ? self.node() : followed(),
         self.isTrusted(),
+        log.isRefilling(),
+        !self.floor().isWithin(log),
         !client.isWhole(),
         restart != null,
         log.members(),
@@ -100,7 +102,7 @@ public final class Replica implements Machine<Object> {
     log = new StoredLog(context.disk());
     self = new Standing(log, context);
     if (listedFromTheStart) {
-      self.becomeListed(true);
+      self.becomeListed(new Log.Listed(0, List.of()));
     }
     client = new Delivery(settings, log);
     election = new Election(settings.timing(), self, log);
@@ -142,6 +144,11 @@ public final class Replica implements Machine<Object> {
       case Plain.GATHERED -> leader.release(context);
       case Plain.RESTART_SYNCED -> restart.onSynced();
       case Plain.ENTRIES_SYNCED -> onSynced(context);
+      case Reminder.Refilled(var cleared) -> {
+        log.onRefilled();
+        self.becomeTrusted(cleared, context);
+        onStandingChanged(context);
+      }
       case Reminder.FollowerSuspected(int node) -> {
         leader.onSuspected(node);
         stepDownIfCutOff(context);
@@ -155,9 +162,11 @@ public final class Replica implements Machine<Object> {
 
   private void serve(Log.Request request, Context context) {
     switch (request) {
-      case Log.Open(long applied) -> {
-        client.onOpen(applied);
-        if (leader != null) {
+      case Log.Open open -> {
+        client.onOpen(open.applied());
+        if (self.onOpen(open) && self.isListed()) {
+          onStandingChanged(context);
+        } else if (leader != null) {
           leader.advance(context);
         }
       }
@@ -166,33 +175,40 @@ public final class Replica implements Machine<Object> {
       case Log.Propose(long reign, Object command) when client.isIn(reign) ->
           leader.propose(command, context);
       case Log.Confirm(long reign, long id) when client.isIn(reign) -> leader.confirm(id, context);
-      case Log.ChangeMembers(long reign, var members) when client.isIn(reign) ->
-          leader.changeMembers(members, context);
+      case Log.ChangeMembers(long reign, var members, long epoch) when client.isIn(reign) ->
+          leader.changeMembers(members, epoch, context);
       case Log.Propose _, Log.Confirm _, Log.ChangeMembers _ -> {}
       case Log.Found(List<Integer> members) -> {
         if (restart == null && log.found(members, context.disk()) && follower == null) {
           election.start(context);
         }
       }
-      case Log.Listed(boolean alone) -> {
-        self.becomeListed(alone);
-        if (leader != null) {
-          leader.advance(context);
-        } else if (follower != null) {
-          follower.acknowledge(context);
-        } else if (restart == null) {
-          election.onListed(context);
-        }
+      case Log.Listed listing -> {
+        self.becomeListed(listing);
+        onStandingChanged(context);
       }
       case Log.ForceRestart force -> {
         boolean leaderless = leader == null && follower == null;
-        if (leaderless && restart == null && client.isWhole()) {
+        boolean due = force.salvage() ? !client.isReigning() : leaderless && client.isWhole();
+        if (due && restart == null) {
+          dropRole(context);
           election.end();
           context.cancel(Plain.TIMEOUT);
           restart = ForcedRestart.begin(force, self, log, client, context);
         }
       }
       case Log.Retire _, Log.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
+    }
+  }
+
+  /** A quorum may have been waiting for just this replica to count. */
+  private void onStandingChanged(Context context) {
+    if (leader != null) {
+      leader.advance(context);
+    } else if (follower != null) {
+      follower.acknowledge(context);
+    } else if (restart == null) {
+      election.onStandingChanged(context);
     }
   }
 
@@ -229,13 +245,12 @@ public final class Replica implements Machine<Object> {
       }
       case Raft.Poll poll -> onPoll(poll, context);
       case Raft.Support support -> election.onSupport(support, context);
-      case Raft.BlankSupport(var support) -> election.onBlankSupport(support, context);
       case Raft.VoteRequest request -> {
         if (catchUpWith(request.term(), context)) {
           election.onVoteRequest(request, context);
         }
       }
-      case Raft.Vote vote -> leadIf(election.onVote(vote), context);
+      case Raft.Vote vote -> leadIf(election.onVote(vote, context), context);
       case Raft.Outdated(long term) -> {
         if (catchUpWith(term, context)) {
           election.poll(context);
@@ -289,6 +304,7 @@ public final class Replica implements Machine<Object> {
     if (follower == null) {
       Require.that(leader == null, "a term has one leader");
       election.end();
+      self.endRecovery();
       follower = new Follower(self, log, client, sender);
       context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
     }

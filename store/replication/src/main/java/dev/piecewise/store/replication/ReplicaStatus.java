@@ -10,6 +10,8 @@ import java.util.List;
  * @param leader the node that it takes for the leader, which may be its own, or {@code Log.NOBODY}
  * @param trusted false from each start until it has caught up and counts again, and once it knows
  *     that it is fenced
+ * @param refilling whether it began with no log, and has not caught up since
+ * @param belowFloor whether its table or the topology shows that its log lacks a commit
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
  * @param baseIndex the entries up to here are forgotten
@@ -24,6 +26,8 @@ public record ReplicaStatus(
     boolean leading,
     int leader,
     boolean trusted,
+    boolean refilling,
+    boolean belowFloor,
     boolean fetching,
     boolean forcing,
     Membership members,

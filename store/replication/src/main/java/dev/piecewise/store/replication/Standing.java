@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.function.Function;
 
@@ -15,6 +16,8 @@ import java.util.function.Function;
  * acknowledged and that matters, and no election that it voted in before can still be won. The same
  * entry fences any earlier process with this node's id that is still running.
  *
+ * <p>A suspect may also have evidence of commits that its log lacks: its {@link Floor}.
+ *
  * <p>There is no record of a vote. A replica votes only in the act of entering a term, so it votes
  * at most once in each.
  */
@@ -26,8 +29,13 @@ final class Standing {
   private final long incarnation;
   private long term;
   private long epoch = Registration.NO_EPOCH;
-  private boolean listed;
-  private boolean mayBeAlone;
+
+  /** The owner's latest word, or null. */
+  private Log.Listed listing;
+
+  /** What the client held at the start, or null until it has said. */
+  private Log.Open opening;
+
   private boolean forced;
 
   Standing(StoredLog log, Context context) {
@@ -62,22 +70,40 @@ final class Standing {
   }
 
   Witness witness() {
-    return new Witness(node, incarnation, epoch, listed);
+    return new Witness(node, incarnation, epoch, isListed(), log.isRefilling(), floor());
+  }
+
+  /** Once it has been cleared, its log holds all that its client held. */
+  Floor floor() {
+    long membersEpoch = listing == null ? 0 : listing.membersEpoch();
+    return opening == null || epoch != Registration.NO_EPOCH
+        ? new Floor(membersEpoch, 0, Log.NO_STAMP)
+        : new Floor(membersEpoch, opening.applied(), opening.stamp());
+  }
+
+  boolean isListed() {
+    return (listing != null || forced) && opening != null;
+  }
+
+  /** The nodes that the topology says the log may count on. */
+  List<Integer> hosts() {
+    return listing == null ? List.of() : listing.hosts();
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */
   boolean isUnlisted() {
-    return !isTrusted() && !listed;
+    return !isTrusted() && !isListed();
   }
 
-  /** Whether its log names only itself, though the group has since been given other members. */
-  boolean isWronglyAlone() {
-    return !mayBeAlone && !isTrusted() && log.members().everyone().equals(List.of(node));
+  void becomeListed(Log.Listed latest) {
+    listing = latest;
   }
 
-  void becomeListed(boolean alone) {
-    listed = true;
-    mayBeAlone |= alone;
+  /** Returns whether this is the client's first word since the start. */
+  boolean onOpen(Log.Open open) {
+    boolean first = opening == null;
+    opening = first ? open : opening;
+    return first;
   }
 
   /** Whoever makes a promise in the new term must sync first. */
@@ -87,8 +113,14 @@ final class Standing {
     context.disk().put(TERM, term);
   }
 
+  /**
+   * A refilled log is trusted only once a restart would know that. Otherwise a power cut just after
+   * a move would leave new members that all seem to have lost their logs.
+   */
   void becomeTrusted(Registration committed, Context context) {
-    if (committed.epoch() > epoch) {
+    if (log.isRefilling()) {
+      log.endRefill(new Reminder.Refilled(committed), context.disk());
+    } else if (committed.epoch() > epoch) {
       epoch = committed.epoch();
       context.mark("suspect cleared");
     }
@@ -97,7 +129,11 @@ final class Standing {
   /** An operator has accepted the loss of whatever this replica does not hold. */
   void becomeForced() {
     forced = true;
-    becomeListed(true);
+  }
+
+  /** The operator's word does not cover losses after the recovery. */
+  void endRecovery() {
+    forced = false;
   }
 
   boolean isForced() {

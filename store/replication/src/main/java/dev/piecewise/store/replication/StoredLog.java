@@ -20,6 +20,7 @@ final class StoredLog {
   private static final Bytes MARKS = Bytes.of("m");
   static final Bytes BASE = Bytes.of("base");
   private static final Bytes FLOOR = Bytes.of("floor");
+  private static final Bytes REFILLING = Bytes.of("refilling");
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
   private final TreeMap<Long, Mark> marks = new TreeMap<>();
@@ -41,6 +42,13 @@ final class StoredLog {
   /** Where this log ended when it was last erased, or null if it never was. */
   private final Point floor;
 
+  /**
+   * Whether this log began with nothing, and may still lack what an earlier one held. It is stored
+   * with the first entries, so that a restart does not make half a log pass for a whole one.
+   */
+  private boolean refilling;
+
+  private boolean refillEnding;
   private long last;
   private long durable;
   private long commit;
@@ -55,6 +63,7 @@ final class StoredLog {
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     floor = (Point) disk.get(FLOOR);
+    refilling = isBlank() || disk.get(REFILLING) != null;
     durable = last;
     commit = base.index();
   }
@@ -88,13 +97,44 @@ final class StoredLog {
 
   /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
   boolean found(List<Integer> members, Disk disk) {
-    if (last > 0 || floor != null || !members().equals(Membership.UNKNOWN)) {
+    if (!isBlank() || floor != null) {
       return false;
     }
+    refilling = false;
     base = origin(Membership.of(members));
     put(base);
     disk.put(BASE, base);
     return true;
+  }
+
+  private boolean isBlank() {
+    return last == 0 && members().equals(Membership.UNKNOWN);
+  }
+
+  boolean isRefilling() {
+    return refilling;
+  }
+
+  /** Starts to note durably that the log lacks nothing, unless that is under way. */
+  void endRefill(Reminder.Refilled done, Disk disk) {
+    if (!refillEnding) {
+      refillEnding = true;
+      disk.write(List.of(new Disk.Delete(REFILLING)));
+      disk.sync(done);
+    }
+  }
+
+  void onRefilled() {
+    refilling = false;
+  }
+
+  /** The start of any write that adds to the log. */
+  private List<Disk.Change> beginWrite() {
+    var changes = new ArrayList<Disk.Change>();
+    if (isBlank()) {
+      changes.add(new Disk.Put(REFILLING, true));
+    }
+    return changes;
   }
 
   /**
@@ -107,6 +147,7 @@ final class StoredLog {
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
             new Disk.Delete(BASE),
+            new Disk.Delete(REFILLING),
             new Disk.Delete(ForcedRestart.TARGET),
             new Disk.Put(FLOOR, furthest())));
   }
@@ -186,7 +227,7 @@ final class StoredLog {
 
   /** Puts entries after an index, in place of any that are there. */
   void appendAfter(long index, List<? extends Entry> entries, Disk disk) {
-    var changes = new ArrayList<Disk.Change>();
+    var changes = beginWrite();
     if (index < last) {
       dropAfter(index, changes);
     }
@@ -245,7 +286,7 @@ final class StoredLog {
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */
   void restartFrom(Mark base, Disk disk) {
-    var changes = new ArrayList<Disk.Change>();
+    var changes = beginWrite();
     dropAfter(commit, changes);
     last = base.index();
     commit = last;

@@ -24,6 +24,8 @@ final class Succession {
   /** The members that the client asked for, until it is told that it has them. Else empty. */
   private List<Integer> wanted = List.of();
 
+  private long wantedEpoch;
+
   /** For how many heartbeats in a row the preferred leader has kept up. */
   private int steadyBeats;
 
@@ -38,8 +40,15 @@ final class Succession {
     return wanted;
   }
 
-  void want(List<Integer> members) {
+  long wantedEpoch() {
+    return wantedEpoch;
+  }
+
+  /** Returns the members to append now: the present ones, in the new epoch if they are wanted. */
+  Membership want(List<Integer> members, long epoch) {
     wanted = members;
+    wantedEpoch = epoch;
+    return log.members().voters().equals(wanted) ? log.members().since(epoch) : log.members();
   }
 
   /** The client has its members. It has just named the preferred leader, so that need not wait. */
@@ -65,7 +74,7 @@ final class Succession {
       return null;
     }
     if (members.isChanging()) {
-      return Membership.of(members.voters());
+      return Membership.of(members.voters()).since(members.epoch());
     }
     boolean ready =
         !wanted.isEmpty()
@@ -74,7 +83,9 @@ final class Succession {
                 .allMatch(
                     node -> members.includes(node) || peers.at(node).keepsUpWith(log.commitIndex()))
             && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
-    return ready ? new Membership(wanted, members.voters()) : null;
+    return ready
+        ? new Membership(wanted, members.voters(), members.epoch()).since(wantedEpoch)
+        : null;
   }
 
   /** Whom to hand over to now that this leader is no longer a member, or {@code NOBODY}. */

@@ -28,7 +28,7 @@ class MembershipTest {
 
   @Test
   void aChangeNeedsAQuorumOfEachListAndNotOfTheirUnion() {
-    var joint = new Membership(List.of(2, 3, 4), List.of(0, 1, 2));
+    var joint = new Membership(List.of(2, 3, 4), List.of(0, 1, 2), 1);
     Set<Integer> all = Set.of(0, 1, 2, 3, 4);
 
     assertThat(isQuorum(joint, Set.of(2, 3, 4), all)).isFalse();

@@ -10,14 +10,16 @@ import java.util.List;
  * holds. So followers never read, and applying a batch to a row that is newer does no lasting harm.
  *
  * @param changes immutable, and not copied here: a {@linkplain Disk#pack packed} list stays packed
+ * @param stamp names the reign that proposed it
  */
-public record Batch(List<Disk.Change> changes, int sizeBytes) implements Log.Sized {
+public record Batch(List<Disk.Change> changes, int sizeBytes, long stamp)
+    implements Log.Sized, Log.Stamped {
   public Batch(List<Disk.Change> changes) {
-    this(List.copyOf(changes), sizeOf(changes));
+    this(List.copyOf(changes), sizeOf(changes), Log.NO_STAMP);
   }
 
-  static Batch packed(List<Disk.Change> changes, Disk disk) {
-    return new Batch(disk.pack(changes), sizeOf(changes));
+  static Batch packed(List<Disk.Change> changes, long stamp, Disk disk) {
+    return new Batch(disk.pack(changes), sizeOf(changes), stamp);
   }
 
   private static int sizeOf(List<Disk.Change> changes) {

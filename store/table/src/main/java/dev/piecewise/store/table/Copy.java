@@ -26,6 +26,9 @@ final class Copy {
    */
   private long position = Long.MAX_VALUE;
 
+  /** The stamp of the command at that position. */
+  private long stamp;
+
   private int attempts;
 
   /** The size of the chunks of this burst. While that is at the limit, no chunk is asked for. */
@@ -62,6 +65,7 @@ final class Copy {
     position = Math.min(position, chunk.position());
     attempts = 0;
     table.replaceRange(chunk, context.disk());
+    stamp = chunk.position() == position ? chunk.stamp() : stamp;
     if (!next.equals(Table.END)) {
       chunk.rows().forEach(row -> burstBytes += Sizes.of(row.key(), row.value()));
       askOrWait(context);
@@ -69,7 +73,7 @@ final class Copy {
     }
     Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
-    table.skipTo(position, context.disk());
+    table.skipTo(position, stamp, context.disk());
     return true;
   }
 

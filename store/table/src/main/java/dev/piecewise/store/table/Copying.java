@@ -16,9 +16,11 @@ public sealed interface Copying {
   record Want(int copier, Bytes from, long atLeast) implements Copying {}
 
   /**
-   * All the rows from {@code from} up to but not including {@code to}, of a table at a position.
+   * All the rows from {@code from} up to but not including {@code to}, of a table at a position,
+   * where the command has that stamp.
    */
-  record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position) implements Copying {
+  record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position, long stamp)
+      implements Copying {
     public Chunk {
       rows = List.copyOf(rows);
     }

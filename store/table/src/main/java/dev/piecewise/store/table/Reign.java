@@ -20,16 +20,19 @@ final class Reign {
   private static final long PROOF = 1;
 
   private final long number;
+  private final long stamp;
   private boolean proven;
   private long proposed;
   private long written;
-  private List<Integer> wantedMembers;
+  private Table.ChangeMembers wanted;
 
   /** No longer than the client's window of unanswered queries, and empty once proven. */
   private final List<Table.Query> waiting = new ArrayList<>();
 
   Reign(long number, Context context) {
     this.number = number;
+    // Incarnations are random. The factors keep reigns apart where they are small numbers too.
+    stamp = (context.incarnation() * 101 + context.self().node()) * 101 + number;
     reply(new Table.Lead(number), context);
     ask(new Log.Confirm(number, PROOF), context);
   }
@@ -41,15 +44,15 @@ final class Reign {
     switch (request) {
       case Table.Write write -> {
         Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
-        ask(new Log.Propose(number, Batch.packed(write.changes(), context.disk())), context);
+        ask(new Log.Propose(number, Batch.packed(write.changes(), stamp, context.disk())), context);
       }
       case Table.Query query when proven -> answer(query, table, context);
       case Table.Query query -> waiting.add(query);
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
       case Table.Confirm confirm -> ask(new Log.Confirm(number, PROOF + confirm.number()), context);
       case Table.ChangeMembers change -> {
-        wantedMembers = change.members();
-        ask(new Log.ChangeMembers(number, change.members()), context);
+        wanted = change;
+        ask(new Log.ChangeMembers(number, change.members(), change.epoch()), context);
       }
     }
   }
@@ -70,11 +73,11 @@ final class Reign {
     }
   }
 
-  void membersChanged(List<Integer> members, Context context) {
+  void membersChanged(List<Integer> members, long epoch, Context context) {
     // A later request may have crossed this answer.
-    if (members.equals(wantedMembers)) {
-      wantedMembers = null;
-      reply(new Table.MembersChanged(number, members), context);
+    if (new Table.ChangeMembers(number, members, epoch).equals(wanted)) {
+      wanted = null;
+      reply(new Table.MembersChanged(number, members, epoch), context);
     }
   }
 

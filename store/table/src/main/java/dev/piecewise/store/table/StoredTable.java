@@ -3,6 +3,7 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -21,26 +22,46 @@ public final class StoredTable {
   /** Holds the position, as a {@code Long}, beyond the reach of the client's keys. */
   public static final Bytes POSITION_KEY = Table.END.concat(Bytes.of("position"));
 
+  /** Holds the stamp of the command at that position, by which logs are compared with the table. */
+  private static final Bytes STAMP_KEY = Table.END.concat(Bytes.of("stamp"));
+
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
 
   /** Values may be a megabyte each, and their sizes are unknown until they are read. */
   private static final int ROWS_PER_SCAN = 64;
 
   private long position;
+  private long stamp;
 
   long position() {
     return position;
   }
 
+  long stamp() {
+    return stamp;
+  }
+
   void recover(Disk disk) {
+    stamp = disk.get(STAMP_KEY) instanceof Long stored ? stored : Log.NO_STAMP;
     position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
   }
 
   /** The position goes into the same write as the rows, so no crash can part them. */
   void apply(long next, Batch batch, Disk disk) {
     Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
-    disk.write(batch.changes(), new Disk.Put(POSITION_KEY, next));
+    disk.write(stamped(batch.changes(), batch.stamp()), new Disk.Put(POSITION_KEY, next));
     position = next;
+  }
+
+  /** These changes, and one that stores the stamp if that is new. */
+  private List<Disk.Change> stamped(List<Disk.Change> changes, long next) {
+    if (next == stamp) {
+      return changes;
+    }
+    stamp = next;
+    var all = new ArrayList<>(changes);
+    all.add(new Disk.Put(STAMP_KEY, next));
+    return all;
   }
 
   List<Disk.Row> answer(Table.Query query, Disk disk) {
@@ -91,7 +112,7 @@ public final class StoredTable {
     List<Disk.Row> rows = page(from, Table.END, Integer.MAX_VALUE, bytes, disk);
     List<Disk.Row> next = disk.scan(after(rows, from), Table.END, 1);
     return new Copying.Chunk(
-        from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position);
+        from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position, stamp);
   }
 
   private static Bytes after(List<Disk.Row> rows, Bytes from) {
@@ -109,14 +130,15 @@ public final class StoredTable {
   void erase(Disk disk) {
     disk.write(List.of(new Disk.DeleteRange(Bytes.EMPTY, Table.END.concat(Table.END))));
     position = 0;
+    stamp = Log.NO_STAMP;
   }
 
   /**
    * Every range has been replaced with one from {@code copied} or later, or the log has skipped.
    */
-  void skipTo(long copied, Disk disk) {
+  void skipTo(long copied, long itsStamp, Disk disk) {
     Require.that(copied >= position, "the position never goes back");
-    disk.put(POSITION_KEY, copied);
+    disk.write(stamped(List.of(), itsStamp), new Disk.Put(POSITION_KEY, copied));
     position = copied;
   }
 }

@@ -118,10 +118,11 @@ public final class TableReplica implements Machine<Object> {
         context.send(context.self(Table.CLIENT), new Table.Follow(hint));
       }
       case Log.Confirmed confirmed -> reign.confirmed(confirmed, table, context);
-      case Log.MembersChanged changed -> reign.membersChanged(changed.members(), context);
+      case Log.MembersChanged changed ->
+          reign.membersChanged(changed.members(), changed.epoch(), context);
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
-        table.skipTo(position, context.disk());
+        table.skipTo(position, Log.NO_STAMP, context.disk());
         context.disk().sync(new ReadyToOpen());
       }
       case Log.Fetch(int source, long atLeast) -> {
@@ -175,6 +176,6 @@ public final class TableReplica implements Machine<Object> {
   private void open(Context context) {
     untakenBytes = 0;
     saver.opened(table.position(), context);
-    context.send(context.self(Log.REPLICA), new Log.Open(table.position()));
+    context.send(context.self(Log.REPLICA), new Log.Open(table.position(), table.stamp()));
   }
 }

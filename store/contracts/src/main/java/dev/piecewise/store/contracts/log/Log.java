@@ -17,7 +17,7 @@ import java.util.List;
  *
  * <p>The log stays available while a majority of its members is up and has caught up since it last
  * started, or while all are up and {@link Listed}. It stays correct while at most one member's disk
- * is damaged.
+ * is damaged. Beyond that it stops rather than go on from a log which is known to lack a commit.
  */
 public final class Log {
   public static final Interface<Request> REPLICA = Interface.of("log", Request.class);
@@ -35,12 +35,27 @@ public final class Log {
   /** It also sends one when the {@link Sized} commands since its last add up to this many bytes. */
   public static final int PACE_BYTES = 64 << 10;
 
+  /** The stamp of a command that has none, or whose stamp is not known. */
+  public static final long NO_STAMP = 0;
+
   private Log() {}
 
   /** A command that may be large says so, and the log keeps its messages within bounds. */
   public interface Sized {
     /** Roughly how many bytes it takes to send. */
     int sizeBytes();
+  }
+
+  /**
+   * A command whose stamp differs from that of every command of another reign. Two logs with one
+   * stamp at a position therefore agree up to there.
+   */
+  public interface Stamped {
+    long stamp();
+  }
+
+  public static long stampOf(Object command) {
+    return command instanceof Stamped stamped ? stamped.stamp() : NO_STAMP;
   }
 
   /** From a client to its replica. */
@@ -50,8 +65,14 @@ public final class Log {
    * Asks for the commands after {@code applied}, a position that the client holds durably. It is
    * sent once at each start and once for each {@link Fetch} or {@link SkipTo}; until then the
    * replica says nothing.
+   *
+   * @param stamp that of the command at that position, if it is {@link Stamped}
    */
-  public record Open(long applied) implements Request {}
+  public record Open(long applied, long stamp) implements Request {
+    public Open(long applied) {
+      this(applied, NO_STAMP);
+    }
+  }
 
   /**
    * Offers a command, which may be any value. Some prefix of a reign's proposals commits, in order
@@ -78,8 +99,10 @@ public final class Log {
    * Asks that these nodes be the members. Each must run a replica of this name, on an empty disk if
    * it is new. A later request replaces this one. If the reign ends first, the change may or may
    * not happen: ask the next leader.
+   *
+   * @param epoch names the change, and is logged with it: see {@link Listed}
    */
-  public record ChangeMembers(long reign, List<Integer> members) implements Request {
+  public record ChangeMembers(long reign, List<Integer> members, long epoch) implements Request {
     public ChangeMembers {
       members = List.copyOf(members);
     }
@@ -96,14 +119,19 @@ public final class Log {
   }
 
   /**
-   * From the owner, at most once after each start: a topology that is no older than this start
-   * lists the replica. Until then it may be a former member on an old disk, whose fellows are the
-   * same, so it counts towards no quorum unless a leader has brought it up to date.
+   * From the owner, after each start and whenever its contents change: a topology that is no older
+   * than this start lists the replica. Until then it may be a former member on an old disk, whose
+   * fellows are the same, so it counts towards no quorum unless a leader has brought it up to date.
    *
-   * @param alone whether that topology gives the log no other member. If it does, a replica whose
-   *     disk names only itself has an old disk, and must not elect itself
+   * @param membersEpoch that of the last {@link ChangeMembers} which is known to have been
+   *     answered. A log from before it is obsolete
+   * @param hosts every node that the log may count on: its members, and those of any change since
    */
-  public record Listed(boolean alone) implements Request {}
+  public record Listed(long membersEpoch, List<Integer> hosts) implements Request {
+    public Listed {
+      hosts = List.copyOf(hosts);
+    }
+  }
 
   /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
@@ -119,8 +147,12 @@ public final class Log {
    * has every command up to the end of its log.
    *
    * @param highest at least the highest term, index or position that any member has reported
+   * @param salvage no client holds the commands that the best log has forgotten, so no leader will
+   *     ever reign. The request is then heeded unless this replica reigns, and a client with a gap
+   *     before its log keeps just what it has
    */
-  public record ForceRestart(List<Integer> members, long highest) implements Request {
+  public record ForceRestart(List<Integer> members, long highest, boolean salvage)
+      implements Request {
     public ForceRestart {
       members = List.copyOf(members);
     }
@@ -174,7 +206,7 @@ public final class Log {
   public record Closing() implements Notice {}
 
   /** Answers this reign's latest {@link ChangeMembers}. The log no longer needs any other node. */
-  public record MembersChanged(long reign, List<Integer> members) implements Notice {
+  public record MembersChanged(long reign, List<Integer> members, long epoch) implements Notice {
     public MembersChanged {
       members = List.copyOf(members);
     }

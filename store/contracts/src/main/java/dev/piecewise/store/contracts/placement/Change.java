@@ -42,9 +42,10 @@ public sealed interface Change {
   record Remove(int node) implements Change {}
 
   /**
-   * Removes nodes that are lost for good, whatever they hold. A shard that has no other node is
-   * given new ones, where it stays without a leader until an operator forces one. Even with no
-   * nodes it raises the epoch above any that the cluster may have used and lost.
+   * Removes nodes that are lost for good, whatever they hold, once the directory no longer hears
+   * from any of them. A shard that has no other node is given new ones, where it stays without a
+   * leader until an operator forces one. Even with no nodes it raises the epoch above any that the
+   * cluster may have used and lost.
    */
   record DeclareLost(List<Integer> nodes) implements Change {
     public DeclareLost {

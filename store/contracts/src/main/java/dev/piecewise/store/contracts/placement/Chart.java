@@ -40,7 +40,8 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
   }
 
   private static Group founder(int id, Optional<Group.Share> share, List<Integer> nodes) {
-    return new Group(id, ShardMap.FOUNDING, share, nodes, false, Optional.empty());
+    return new Group(
+        id, ShardMap.FOUNDING, share, nodes, ShardMap.FOUNDING, false, Optional.empty());
   }
 
   /** Only in a whole chart, where ids have no gaps. */
@@ -50,6 +51,19 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
 
   public boolean isRemoved(int node) {
     return member(node).filter(member -> member.role() == Member.Role.REMOVED).isPresent();
+  }
+
+  /** The removed nodes whose peer address no present node has taken over. */
+  public List<Integer> removedAtTheirOwnAddress() {
+    Set<String> taken =
+        members.stream()
+            .filter(member -> member.role() != Member.Role.REMOVED)
+            .map(member -> member.addresses().peer())
+            .collect(Collectors.toSet());
+    return members.stream()
+        .filter(member -> !taken.contains(member.addresses().peer()))
+        .map(Member::id)
+        .toList();
   }
 
   /** These nodes, less the removed ones. */

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
  * @param epoch that of the chart in which this last changed
  * @param share empty for the directory, and for a child until its split is done
  * @param members the preferred leader first; none once the split that made it has been called off
+ * @param membersEpoch that of the last move which has ended. The group's log holds it, so a log
+ *     that does not is obsolete
  * @param pinned whether an operator chose the members
  */
 public record Group(
@@ -19,6 +21,7 @@ public record Group(
     long epoch,
     Optional<Share> share,
     List<Integer> members,
+    long membersEpoch,
     boolean pinned,
     Optional<Task> task) {
   public static final int DIRECTORY = -1;
@@ -63,7 +66,14 @@ public record Group(
 
   /** The child of a split that is under way. */
   public static Group unborn(int id, List<Integer> members, Birth stage) {
-    return new Group(id, ShardMap.FOUNDING, Optional.empty(), members, false, Optional.of(stage));
+    return new Group(
+        id,
+        ShardMap.FOUNDING,
+        Optional.empty(),
+        members,
+        ShardMap.FOUNDING,
+        false,
+        Optional.of(stage));
   }
 
   /** The name of a group's machines on each of its nodes. */
@@ -98,20 +108,27 @@ public record Group(
             .filter(node -> !members.contains(node))
             .distinct()
             .toList();
-    return new Group(id, epoch, share, members, pinned, Optional.of(new Moving(to, guests)));
+    return new Group(
+        id, epoch, share, members, membersEpoch, pinned, Optional.of(new Moving(to, guests)));
   }
 
   /** With these members, and no task. */
   public Group settledOn(List<Integer> nodes, boolean pin) {
-    return new Group(id, epoch, share, nodes, pin, Optional.empty());
+    return new Group(id, epoch, share, nodes, membersEpoch, pin, Optional.empty());
+  }
+
+  /** With its move ended, once its log has committed the new members. */
+  public Group moved(boolean pin) {
+    return new Group(id, epoch, share, destination(), epoch, pin, Optional.empty());
   }
 
   /** With these slots, and no task. */
   public Group owning(Share slots) {
-    return new Group(id, epoch, Optional.of(slots), members, pinned, Optional.empty());
+    return new Group(
+        id, epoch, Optional.of(slots), members, membersEpoch, pinned, Optional.empty());
   }
 
   public Group inEpoch(long stamp) {
-    return new Group(id, stamp, share, members, pinned, task);
+    return new Group(id, stamp, share, members, membersEpoch, pinned, task);
   }
 }

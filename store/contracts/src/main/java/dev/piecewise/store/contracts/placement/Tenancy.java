@@ -26,10 +26,17 @@ public final class Tenancy {
   }
 
   /**
-   * A topology that is no older than the node's start lists this replica, perhaps as the only
-   * member. Sent once.
+   * A topology that is no older than the node's start lists this replica. Sent again whenever its
+   * contents change.
+   *
+   * @param membersEpoch see {@link Group#membersEpoch}
+   * @param hosts the nodes that the group may count on
    */
-  public record Listed(boolean alone) implements Notice {}
+  public record Listed(long membersEpoch, List<Integer> hosts) implements Notice {
+    public Listed {
+      hosts = List.copyOf(hosts);
+    }
+  }
 
   /** Where the shards are now. */
   public record Routes(ShardMap map) implements Notice {}

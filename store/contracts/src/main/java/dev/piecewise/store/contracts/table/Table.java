@@ -90,8 +90,10 @@ public final class Table {
   /**
    * Asks that these nodes hold the replicas. A later request replaces this one. If the reign ends
    * first, the change may or may not happen: ask the next leader.
+   *
+   * @param epoch names the change. Once it is answered, no state from before it may be served again
    */
-  public record ChangeMembers(long reign, List<Integer> members) implements Request {
+  public record ChangeMembers(long reign, List<Integer> members, long epoch) implements Request {
     public ChangeMembers {
       members = List.copyOf(members);
     }
@@ -146,7 +148,7 @@ public final class Table {
   public record Closing() implements Reply {}
 
   /** Answers the reign's latest {@link ChangeMembers}. The table needs no other node any more. */
-  public record MembersChanged(long reign, List<Integer> members) implements Reply {
+  public record MembersChanged(long reign, List<Integer> members, long epoch) implements Reply {
     public MembersChanged {
       members = List.copyOf(members);
     }

@@ -9,6 +9,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Change.DeclareLost;
 import dev.piecewise.store.contracts.placement.Change.Drain;
 import dev.piecewise.store.contracts.placement.Change.Join;
 import dev.piecewise.store.contracts.placement.Change.Move;
@@ -46,7 +47,7 @@ final class RemovalChecks {
   private RemovalChecks() {}
 
   static List<Check> all() {
-    return List.of(afterADrain(), afterALoss());
+    return List.of(afterADrain(), afterALoss(), whileItReports());
   }
 
   private static Check afterADrain() {
@@ -83,6 +84,21 @@ final class RemovalChecks {
             view -> view.only(AnyOperator.class).changes().isEmpty() || isRepaired(sites, view))
         .reaches("all are repaired", view -> isRepaired(sites, view))
         .search(Search.deep(STORM.crashes(2), 20, 800));
+  }
+
+  /**
+   * No promise spans a declared loss, so no model stands beside this. Node 3 is never silent for
+   * long.
+   */
+  private static Check whileItReports() {
+    return Check.named("placement.removal.while-it-reports")
+        .of(Sites.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
+        .within(Placements.anyOperator(DIRECTORY, List.of(new DeclareLost(List.of(3))), 1))
+        .invariant(
+            "a node that the directory hears is not declared lost",
+            view -> !view.only(TrueCharts.class).latest().isRemoved(3))
+        .reachesMark("request held up")
+        .search(Search.deep(STORM.crashes(0), 20, 400));
   }
 
   private static boolean isRepaired(Sites sites, View view) {

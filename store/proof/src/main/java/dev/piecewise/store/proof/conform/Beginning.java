@@ -87,7 +87,7 @@ final class Beginning {
       nodes.add(node);
     }
     switch (next.message()) {
-      case Log.Open(long position) -> {
+      case Log.Open(long position, _) -> {
         copiedAt.putIfAbsent(node, position);
         applied.put(node, position);
       }

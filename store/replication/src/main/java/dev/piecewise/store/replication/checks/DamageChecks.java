@@ -70,14 +70,16 @@ final class DamageChecks {
                 "a short silence costs no follower a snapshot", DamageChecks::noneNeedsASnapshot)
             .reachesMark("log truncated")
             .search(deep(Bounds.standard().crashes(1).timers(6), 1_000)),
-        losingTwo("two-lost-logs")
-            .damageOnlyWhen("no election or repair is half done", DamageChecks::isBetweenActs)
-            .search(onceOneLags(Search.deep(TWO_LOSSES, 6_000, 200))),
-        // More than is promised: a long search may come on one of the guard's known misses.
-        losingTwo("two-lost-logs-at-any-time")
-            .damageOnlyWhen("no lost log has begun to fill again", DamageChecks::noneIsRefilling)
-            .search(deep(TWO_LOSSES, 6_000))
-            .onRequest());
+        losingTwo("two-lost-logs").search(onceOneLags(Search.deep(TWO_LOSSES, 6_000, 200))),
+        losingTwo("two-lost-logs-at-any-time").search(deep(TWO_LOSSES, 6_000)),
+        losingTwo("second-loss-during-a-refill")
+            .search(
+                Search.deep(TWO_LOSSES.crashes(3), 3_000, 150)
+                    .from(
+                        "a lost log is partly refilled, and the third replica lacks a commit too",
+                        DamageChecks::isPartlyRefilled,
+                        onceOneLags(Search.deep(TWO_LOSSES.crashes(1), 50_000, 100)),
+                        8)));
   }
 
   private static Check pausingReplay(Check check) {
@@ -128,18 +130,12 @@ final class DamageChecks {
         view -> States.any(view, each -> isBlank(each) && each.applied() > 0 && !each.fetching()));
   }
 
-  /** A second loss is noticed only while the first log is still blank, and by a new election. */
-  private static boolean isBetweenActs(View view) {
-    List<Integer> leaders =
-        States.statuses(view).stream().map(ReplicaStatus::leader).distinct().toList();
-    return view.inFlight() == 0
-        && noneIsRefilling(view)
-        && (view.crashes() > 0 || (leaders.size() == 1 && leaders.getFirst() != Log.NOBODY));
-  }
-
-  private static boolean noneIsRefilling(View view) {
-    return (view.crashes() == 0 || view.inFlight() == 0)
-        && !States.any(view, each -> !each.trusted() && !isBlank(each));
+  private static boolean isPartlyRefilled(View view) {
+    long committed = States.client(view).highestApplied();
+    List<ReplicaStatus> lacking =
+        States.statuses(view).stream().filter(each -> each.stored() < committed).toList();
+    return lacking.size() == 2
+        && lacking.stream().anyMatch(each -> !each.trusted() && !isBlank(each));
   }
 
   private static boolean isBlank(ReplicaStatus replica) {

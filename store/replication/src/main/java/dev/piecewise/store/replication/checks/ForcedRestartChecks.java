@@ -7,20 +7,30 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.Entry;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.replication.Replication;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * After a member is lost for good, an operator forces any one survivor to restart the log. Earlier
  * commands may be lost, but from then on all clients must hold the same state, and be served.
+ *
+ * <p>With no operator they must hold the same state throughout, however many logs are lost or go
+ * back, since their own state outlives those logs.
  */
 final class ForcedRestartChecks {
   private static final List<Integer> MEMBERS = List.of(0, 1, 2);
@@ -43,15 +53,51 @@ final class ForcedRestartChecks {
                             + " rest",
                         ForcedRestartChecks::isTableAhead,
                         trouble,
-                        4)));
+                        4)),
+        afterTwoLosses(
+            "replication.logs-behind-their-tables", "nothing", (_, it) -> it.stored() == 0),
+        afterTwoLosses(
+            "replication.uncommitted-tail-beside-a-table",
+            "another",
+            ForcedRestartChecks::holdsAnother));
+  }
+
+  /** Two logs have a command, and go back to before it. At most one is seen to be lost. */
+  private static Check afterTwoLosses(
+      String name, String what, BiPredicate<View, ReplicaStatus> third) {
+    Predicate<View> lags =
+        view ->
+            view.only(Clients.class).highestPosition() == 1
+                && States.any(
+                    view, it -> it.trusted() && it.applied() == 0 && third.test(view, it));
+    Search damaging =
+        Search.deep(BOUNDS.crashes(2).damagedDisks(2), 50_000, 12)
+            .from(
+                "a command is committed, and one replica has " + what,
+                lags,
+                Search.deep(BOUNDS, 50_000, 200),
+                8);
+    return Check.named(name)
+        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(false)))
+        .faults(Faults.lossy().crashing(Crash.EMPTY_DISK, Crash.OLDER_DISK))
+        .reachesMark("log below a floor")
+        .search(
+            Search.deep(BOUNDS.crashes(1), 500, 200)
+                .from(
+                    "only a table has the command",
+                    lags.and(ForcedRestartChecks::haveTwoGoneBack),
+                    damaging,
+                    4));
+  }
+
+  private static Piece clients(boolean afterALostLog) {
+    return Piece.model("clients and operator")
+        .share(() -> new Clients(afterALostLog), MEMBERS.stream().map(Log.CLIENT::at).toList());
   }
 
   private static Check check(String name, boolean afterALostLog) {
-    Piece clients =
-        Piece.model("clients and operator")
-            .share(() -> new Clients(afterALostLog), MEMBERS.stream().map(Log.CLIENT::at).toList());
     return Check.named(name)
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients))
+        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(afterALostLog)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.FOR_GOOD))
         .damageOnlyWhen("no recovery has begun", it -> !it.only(Clients.class).hasForced)
         .reachesMark("forced restart", "snapshot installed")
@@ -79,8 +125,30 @@ final class ForcedRestartChecks {
         && clients.highestPosition() > longestLog;
   }
 
+  private static boolean holdsAnother(View view, ReplicaStatus replica) {
+    Map<Bytes, Object> disk = view.durableDisk(Log.REPLICA.at(replica.node()));
+    return replica.stored() == 1
+        && Replication.entryIn(disk, replica.lastIndex()) instanceof Entry.Command(Object command)
+        && view.only(Clients.class).running.values().stream()
+            .noneMatch(client -> client.state.commands().contains(command));
+  }
+
+  private static boolean haveTwoGoneBack(View view) {
+    List<ReplicaStatus> all = States.statuses(view);
+    return view.crashes() == 2
+        && all.stream().filter(it -> !it.trusted() && it.stored() == 0).count() == 2
+        && all.stream().filter(ReplicaStatus::refilling).count() < 2;
+  }
+
+  private record Numbered(long stamp) implements Log.Stamped {}
+
   /** A client's state is the list of the commands that made it. */
-  private record State(long position, List<Object> commands) {}
+  private record State(long position, List<Object> commands) {
+    Log.Open opening() {
+      return new Log.Open(
+          position, commands.isEmpty() ? Log.NO_STAMP : Log.stampOf(commands.getLast()));
+    }
+  }
 
   private static final class Client {
     /** Each command is saved at once, and the state outlives even the loss of the log's disk. */
@@ -208,7 +276,7 @@ final class ForcedRestartChecks {
     private void open(int node, ModelContext step) {
       running.get(node).open = true;
       running.get(node).hasEverOpened = true;
-      send(node, new Log.Open(running.get(node).state.position()), step);
+      send(node, running.get(node).state.opening(), step);
     }
 
     private void copy(int node, ModelContext step) {
@@ -223,7 +291,7 @@ final class ForcedRestartChecks {
 
     private void propose(int node, ModelContext step) {
       commandsLeft--;
-      send(node, new Log.Propose(running.get(node).reign, ++lastCommand), step);
+      send(node, new Log.Propose(running.get(node).reign, new Numbered(++lastCommand)), step);
     }
 
     private void forceIfLeaderless(ModelContext step) {
@@ -234,7 +302,7 @@ final class ForcedRestartChecks {
       if (!running.get(node).hasLeader) {
         chosen = node;
         hasForced = true;
-        send(node, new Log.ForceRestart(survivors, highestPosition()), step);
+        send(node, new Log.ForceRestart(survivors, highestPosition(), false), step);
       }
     }
 

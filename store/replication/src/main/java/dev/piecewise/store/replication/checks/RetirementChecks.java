@@ -92,7 +92,7 @@ final class RetirementChecks {
     Replica third = view.at(Log.REPLICA.at(0, NAME), Replica.class);
     return view.only(Mover.class).returned == 2
         && third.hasStarted()
-        && third.status().members().equals(new Membership(FOUNDERS, List.of()));
+        && third.status().members().equals(new Membership(FOUNDERS, List.of(), 0));
   }
 
   /** The clients and owners of all four replicas. No replica is made anew until both have gone. */
@@ -162,7 +162,7 @@ final class RetirementChecks {
             "change the members at " + node,
             step -> {
               asked.add(node);
-              send(node, new Log.ChangeMembers(reign, moved ? BACK : AWAY), step);
+              send(node, new Log.ChangeMembers(reign, moved ? BACK : AWAY, moved ? 2 : 1), step);
             });
       }
     }

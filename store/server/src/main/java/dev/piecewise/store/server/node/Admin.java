@@ -139,6 +139,7 @@ final class Admin implements AutoCloseable {
         node.isDiskHung(),
         host.chart().epoch(),
         host.awaited(),
+        node.heard(),
         Usage.now(),
         List.copyOf(replicas.values()),
         directory,
@@ -179,7 +180,12 @@ final class Admin implements AutoCloseable {
     if (log.trusted()) {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
-    return log.members().voters().isEmpty() ? State.NO_LOG : State.RESTARTED;
+    if (log.refilling()) {
+      return State.NO_LOG;
+    } else if (log.belowFloor()) {
+      return State.OLD_LOG;
+    }
+    return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param diskHung whether a write to its folder has been waiting for seconds
  * @param epoch that of its chart, or -1 if it has none
  * @param awaited the nodes whose topology it must still hear, all but one, to confirm its own
+ * @param heard the nodes that have lately spoken to it
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
  */
@@ -30,6 +31,7 @@ public record NodeReport(
     boolean diskHung,
     long epoch,
     List<Integer> awaited,
+    List<Integer> heard,
     Usage usage,
     List<Replica> replicas,
     Replica directory,
@@ -64,11 +66,15 @@ public record NodeReport(
       int orphaned,
       Map<Integer, Long> epochs) {
     public enum State {
-      /** It has no log: its disk was lost or damaged, or the replica is new. */
+      /**
+       * It has no log, or only part of one: its disk was lost or damaged, or the replica is new.
+       */
       NO_LOG,
+      /** Its own table, or the topology, shows that its log lacks a commit. */
+      OLD_LOG,
       /** It has started on a log that may be an old one, and no leader has yet cleared it. */
       RESTARTED,
-      /** It is copying another replica's table. */
+      /** It is copying another replica's table, or needs to. */
       COPYING,
       CAUGHT_UP
     }

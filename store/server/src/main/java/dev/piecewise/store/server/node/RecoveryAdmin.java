@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER WAITING shard…
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER DIRECTORY epoch node…
- * PIECEWISE RECOVER FORCE group highest node…
+ * PIECEWISE RECOVER FORCE|SALVAGE group highest node…
  * </pre>
  */
 record RecoveryAdmin(Node node) {
@@ -53,20 +53,25 @@ record RecoveryAdmin(Node node) {
       var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
       node.send(Post.HOST.at(node.id()), order);
-    } else if (step.equals("FORCE") && words.size() > 3) {
-      force(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), idsFrom(3, words));
+    } else if ((step.equals("FORCE") || step.equals("SALVAGE")) && words.size() > 3) {
+      force(
+          Integer.parseInt(words.get(1)),
+          Long.parseLong(words.get(2)),
+          idsFrom(3, words),
+          step.equals("SALVAGE"));
     } else {
-      throw new IllegalArgumentException("RECOVER takes WAITING, LOST, DIRECTORY or FORCE");
+      throw new IllegalArgumentException(
+          "RECOVER takes WAITING, LOST, DIRECTORY, FORCE or SALVAGE");
     }
     return state(List.of());
   }
 
-  private void force(int group, long highest, List<Integer> members) {
+  private void force(int group, long highest, List<Integer> members, boolean salvage) {
     ClusterConfig.require(members.contains(node.id()), "this node must be among the members");
     ClusterConfig.require(highest < HIGHEST, "that position is out of range");
     String name = Group.nameOf(group);
     LOG.warn("An operator restarts the log of group {} from this node, with {}.", name, members);
-    node.send(Log.REPLICA.at(node.id(), name), new Log.ForceRestart(members, highest));
+    node.send(Log.REPLICA.at(node.id(), name), new Log.ForceRestart(members, highest, salvage));
   }
 
   private static List<Integer> idsFrom(int first, List<String> words) {
@@ -82,6 +87,7 @@ record RecoveryAdmin(Node node) {
         chart.epoch(),
         host.informed(),
         nodesWith(Member.Role.REMOVED, chart),
+        node.heard(),
         nodesWith(Member.Role.HOLDER, chart),
         chart.groups().stream()
             .filter(RecoveryAdmin::needsLeader)
@@ -137,12 +143,13 @@ record RecoveryAdmin(Node node) {
         log.elected(),
         log.leading(),
         log.trusted(),
-        !log.fetching(),
+        log.refilling() || log.belowFloor(),
         log.forcing(),
         log.members().voters(),
         log.members().outgoing(),
         log.lastTerm(),
         log.lastIndex(),
+        log.forgotten(),
         log.stored(),
         log.applied());
   }

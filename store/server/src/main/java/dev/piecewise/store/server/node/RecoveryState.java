@@ -8,6 +8,7 @@ import java.util.List;
  * @param epoch that of its topology, or -1 if it has none
  * @param synced whether that topology is no older than its start
  * @param removed the nodes that have left the cluster
+ * @param heard the nodes that have lately spoken to this one
  * @param holders the nodes that may be given replicas
  * @param groups those that must have a leader, the directory among them
  * @param waiting empty, except in reply to the step {@code WAITING}
@@ -16,6 +17,7 @@ public record RecoveryState(
     long epoch,
     boolean synced,
     List<Integer> removed,
+    List<Integer> heard,
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
@@ -39,8 +41,9 @@ public record RecoveryState(
   /**
    * How much one replica holds.
    *
-   * @param whole whether its table and its log together have every command up to the log's end
+   * @param incomplete whether its log is known to lack entries that it had, or that are committed
    * @param outgoing the previous voters, while its log is in a joint configuration
+   * @param forgotten the position at the start of its log
    * @param stored the position at the end of its log
    * @param applied the position of its table
    */
@@ -51,12 +54,18 @@ public record RecoveryState(
       boolean elected,
       boolean leading,
       boolean trusted,
-      boolean whole,
+      boolean incomplete,
       boolean forcing,
       List<Integer> voters,
       List<Integer> outgoing,
       long lastTerm,
       long lastIndex,
+      long forgotten,
       long stored,
-      long applied) {}
+      long applied) {
+    /** Whether its table and its log together have every command up to the log's end. */
+    public boolean whole() {
+      return applied >= forgotten;
+    }
+  }
 }

@@ -156,7 +156,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       case Log.Closing _ -> throw new UnexpectedInput("a log closes only when it is retired");
       case Log.SkipTo _ -> throw new UnexpectedInput("a log skips only when it is forced to");
       case Log.Fetch fetch -> client.fetch = fetch;
-      case Log.MembersChanged(_, var members) -> {
+      case Log.MembersChanged(_, var members, _) -> {
         if (members.equals(client.wanted)) {
           client.wanted = null;
         }
@@ -253,7 +253,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "change the members at " + node,
           context -> {
             client.wanted = demand.changes().get(changes++);
-            ask(node, new Log.ChangeMembers(client.reign, client.wanted), context);
+            ask(node, new Log.ChangeMembers(client.reign, client.wanted, changes), context);
           });
     }
   }

@@ -147,7 +147,7 @@ public final class LogModel implements SharedModel<Log.Request> {
         Require.ofSender(replica.closing, "Closed answers Closing");
         replica.erasing = true;
       }
-      case Log.Open(long applied) -> {
+      case Log.Open(long applied, _) -> {
         Require.ofSender(!replica.open, "Open answers a start or a Fetch, once");
         Require.ofSender(applied <= length, "a client holds only committed commands");
         replica.open = true;
@@ -170,12 +170,13 @@ public final class LogModel implements SharedModel<Log.Request> {
           replica.confirmable.add(id);
         }
       }
-      case Log.ChangeMembers(long reign, List<Integer> wanted) -> {
+      case Log.ChangeMembers change -> {
+        List<Integer> wanted = change.members();
         Require.ofSender(
             !wanted.isEmpty() && replicas.keySet().containsAll(wanted), "members run replicas");
-        if (replica.isIn(reign)) {
+        if (replica.isIn(change.reign())) {
           involved.addAll(wanted);
-          replica.wanted = replica.node == newest ? wanted : null;
+          replica.wanted = replica.node == newest ? change : null;
         }
       }
     }
@@ -311,12 +312,13 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void changeMembers(ModelReplica replica, ModelContext context) {
-    members = replica.wanted;
+    members = replica.wanted.members();
+    long epoch = replica.wanted.epoch();
     replica.wanted = null;
     if (replica.node == newest && !members.contains(newest)) {
       supported = false;
     }
-    tell(replica, new Log.MembersChanged(replica.reigns, members), context);
+    tell(replica, new Log.MembersChanged(replica.reigns, members, epoch), context);
   }
 
   private void offerFollow(ModelReplica replica, Actions actions) {

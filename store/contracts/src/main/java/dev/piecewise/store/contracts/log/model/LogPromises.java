@@ -39,7 +39,7 @@ public final class LogPromises implements Monitor {
 
   private void onRequest(Stream stream, Log.Request request) {
     switch (request) {
-      case Log.Open(long applied) -> stream.applied = applied;
+      case Log.Open(long applied, _) -> stream.applied = applied;
       case Log.Propose(long reign, Object command) when reign == stream.reign ->
           stream.proposed.add(command);
       case Log.Confirm(long reign, long id) when reign == stream.reign && isOvertaken(stream) ->

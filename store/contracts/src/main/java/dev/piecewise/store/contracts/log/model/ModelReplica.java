@@ -32,8 +32,8 @@ final class ModelReplica {
   /** Requests that came while the reign was the newest, and are not answered yet. */
   final List<Long> confirmable = new ArrayList<>();
 
-  /** The members that this reign was last asked for, or null. */
-  List<Integer> wanted;
+  /** The change that this reign was last asked for, or null. */
+  Log.ChangeMembers wanted;
 
   ModelReplica(int node) {
     this.node = node;

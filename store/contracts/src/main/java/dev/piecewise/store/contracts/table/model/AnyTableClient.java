@@ -144,7 +144,8 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
   private Table.Request change(Tenure tenure, ModelContext step) {
     memberChanges++;
     tenure.changingMembers = true;
-    return new Table.ChangeMembers(tenure.reign, step.chooseBoolean() ? nodes : nodes.reversed());
+    return new Table.ChangeMembers(
+        tenure.reign, step.chooseBoolean() ? nodes : nodes.reversed(), 1);
   }
 
   private void send(int node, Table.Request request, ModelContext step) {

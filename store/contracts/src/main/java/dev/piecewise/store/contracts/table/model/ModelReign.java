@@ -106,7 +106,7 @@ final class ModelReign {
   }
 
   private Table.Reply changeMembers() {
-    var changed = new Table.MembersChanged(change.reign(), change.members());
+    var changed = new Table.MembersChanged(change.reign(), change.members(), change.epoch());
     change = null;
     return changed;
   }
