@@ -95,7 +95,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void killAll() {
-    uninterrupted(() -> cluster.kill(cluster.ids()));
+    uninterrupted(() -> cluster.kill(everyNode()));
+  }
+
+  /** With those that were added later, unless the folder has been deleted. */
+  private List<Integer> everyNode() {
+    try {
+      return LocalCluster.in(cluster.folder()).ids();
+    } catch (Exit _) {
+      return cluster.ids();
+    }
   }
 
   public void pause(int node) {
@@ -128,7 +137,15 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     killAll();
+    assertThat(ProcessHandle.current().children())
+        .as("the nodes that still run")
+        .noneMatch(this::usesTheFolder);
     assertThat(logs()).doesNotContain(" ERROR ", "Exception in thread");
+  }
+
+  private boolean usesTheFolder(ProcessHandle process) {
+    return Arrays.asList(process.info().arguments().orElse(new String[0]))
+        .contains(cluster.folder().path().resolve("cluster.json").toString());
   }
 
   /** What {@code status} says, and every node's log, for the message of a failure. */
@@ -138,7 +155,7 @@ public final class TestCluster implements AutoCloseable {
 
   private String logs() {
     var logs = new StringBuilder();
-    for (int node : cluster.ids()) {
+    for (int node : everyNode()) {
       Path log = cluster.folder().log(node);
       if (Files.exists(log)) {
         uninterrupted(() -> logs.append(log).append(":\n").append(Files.readString(log)));

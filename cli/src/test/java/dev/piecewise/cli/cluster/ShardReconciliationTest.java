@@ -30,7 +30,10 @@ class ShardReconciliationTest {
 
   @Test
   void keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed() throws Exception {
-    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+    // The leader must not step down between the pause of its followers and the next request.
+    try (var cluster =
+        TestCluster.start(
+            dir, 6, 2, "--no-balance", "--repair-after=3600", "--suspect-after=1500")) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,4,5").succeeds();
       cluster.awaitHealthy();

@@ -89,7 +89,11 @@ final class Peer {
 
   /** Whether nothing is known, wanted or open. Hellos and messages may name any number of nodes. */
   boolean isForgettable() {
-    return !hasAddress() && watchers.get() == 0 && current == null && waiting.isEmpty();
+    return !hasAddress()
+        && watchers.get() == 0
+        && current == null
+        && (previous == null || !previous.isOpen())
+        && waiting.isEmpty();
   }
 
   /** A node dials from its own address. It may have moved, but not while it answers at the old. */

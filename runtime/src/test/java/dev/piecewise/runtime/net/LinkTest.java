@@ -81,6 +81,8 @@ class LinkTest implements Network.Listener {
       older.getInputStream().skipNBytes(HELLO.length);
       say(HELLO, new byte[0]);
       assertThat(suspected.poll(60, SECONDS)).isEqualTo(1);
+      // As the next tick does. Without this, the outcome would depend on when that tick comes.
+      network.forgetStrangers();
 
       older.getOutputStream().write(frameOf(CODEC.encode(GREETING)));
       assertThat(received.poll(60, SECONDS)).isEqualTo(GREETING);
