@@ -61,6 +61,15 @@
 
   <build>
     <plugins>
+      <!-- Every verb and node that a test starts has this secret, unless the test names another. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <PIECEWISE_SECRET_FILE>${project.basedir}/src/test/resources/secret-for-tests</PIECEWISE_SECRET_FILE>
+          </environmentVariables>
+        </configuration>
+      </plugin>
       <!-- Gathers every jar in target/lib, so that a built tree runs without Maven. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

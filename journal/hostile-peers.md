@@ -18,4 +18,4 @@
 Refusing every message with an absent part would stop most nonsense earlier. It was not done, since absent parts are how the codec lets versions differ.
 
 **Lies are out of reach.** A peer that knows the cluster's identity can send a well-formed `Append` of a higher term, and be believed; if its command is nonsense, that is then in
-the log. Only authentication would help, and there is none.
+the log. Only authentication helps, so a peer must now [prove the cluster's secret](bug-05-open-doors.md) first.

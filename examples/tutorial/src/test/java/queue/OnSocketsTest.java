@@ -8,6 +8,7 @@ import dev.piecewise.runtime.Binding;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.net.Secret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class OnSocketsTest {
+  static final Secret SECRET = Secret.draw(); // Nodes talk only to those that have the same.
   static final Codec CODEC = Codec.of(List.of(DISPENSER, CUSTOMER), List.of());
   static final List<Binding> BINDINGS =
       List.of(
@@ -42,7 +44,7 @@ class OnSocketsTest {
   }
 
   static Node open(int id, Path data, Map<Integer, InetSocketAddress> peers) {
-    var settings = new NodeSettings("queue", id, data.resolve("node" + id), peers);
+    var settings = new NodeSettings("queue", id, data.resolve("node" + id), peers).secret(SECRET);
     return Node.open(settings, CODEC, BINDINGS);
   }
 

@@ -6,8 +6,10 @@ import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.cli.cluster.ClusterFolder;
 import dev.piecewise.cli.cluster.LocalCluster;
+import dev.piecewise.cli.cluster.Operators;
 import dev.piecewise.cli.cluster.Ports;
 import dev.piecewise.cli.cluster.Status;
+import dev.piecewise.runtime.net.Secret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -62,6 +64,15 @@ public final class TestCluster implements AutoCloseable {
 
   public Client connect(int node) throws IOException {
     return new Client(cluster.config().node(node).client().resolve(), PATIENCE);
+  }
+
+  /** A connection that may change the cluster. */
+  public Client connectAsOperator(int node) throws IOException {
+    return Operators.connect(cluster.config().node(node).client(), secret(), PATIENCE);
+  }
+
+  public Secret secret() {
+    return cluster.folder().secretFile().read();
   }
 
   public Cluster forClients() {

@@ -7,6 +7,7 @@ import dev.piecewise.runtime.OwnerTarget;
 import dev.piecewise.runtime.disk.SegmentsTarget;
 import dev.piecewise.runtime.disk.TablesTarget;
 import dev.piecewise.runtime.net.FramesTarget;
+import dev.piecewise.runtime.net.HandshakesTarget;
 import dev.piecewise.runtime.record.RecordingsTarget;
 import dev.piecewise.store.server.command.CommandsTarget;
 import dev.piecewise.store.server.node.ChangesTarget;
@@ -23,6 +24,7 @@ public enum Parser {
   COMMANDS(CommandsTarget::new),
   CHANGES(ChangesTarget::new),
   REPLIES(RepliesTarget::new),
+  HANDSHAKES(HandshakesTarget::new),
   FRAMES(FramesTarget::new),
   INQUIRIES(InquiriesTarget::new),
   VALUES(ValuesTarget::new),

@@ -62,7 +62,7 @@ final class DataFolder implements AutoCloseable {
     this.health = health;
     ownership = new Ownership(folder, Ownership.ownerOf(settings.id, settings.cluster));
     try {
-      Folders.create(folder);
+      Folders.occupy(folder);
       lock();
       ownership.claim(
           Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));

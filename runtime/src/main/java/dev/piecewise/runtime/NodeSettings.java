@@ -4,6 +4,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.SharedLog;
 import dev.piecewise.runtime.net.Network;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.runtime.record.Scope;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public final class NodeSettings {
   Set<Interface<?>> local = Set.of();
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
 
+  private Secret secret = Secret.draw();
   private Duration patience = Duration.ofMillis(200);
   private Duration syncDelay = Duration.ZERO;
   private Duration linkDelay = Duration.ZERO;
@@ -48,6 +50,12 @@ public final class NodeSettings {
     this.id = id;
     this.folder = folder;
     this.peers = Map.copyOf(peers);
+  }
+
+  /** What this node and its peers prove to each other. Until it is given, no peer is accepted. */
+  public NodeSettings secret(Secret shared) {
+    secret = shared;
+    return this;
   }
 
   /** What this node adds to its answer when it is asked which cluster it belongs to. */
@@ -126,7 +134,7 @@ public final class NodeSettings {
   }
 
   Network.Settings network() {
-    return new Network.Settings(cluster, id, peers.get(id), patience, linkDelay);
+    return new Network.Settings(cluster, secret, id, peers.get(id), patience, linkDelay);
   }
 
   SharedLog.Settings sharedLog() {

@@ -86,7 +86,9 @@ final class RuntimeBenchmark {
     var addresses = Map.of(0, Stage.freeAddress(0), 1, Stage.freeAddress(1));
     List<Node> nodes = new ArrayList<>();
     for (int id = 0; id < 2; id++) {
-      var settings = new NodeSettings("benchmark", id, folder.resolve("" + id), addresses);
+      var settings =
+          new NodeSettings("benchmark", id, folder.resolve("" + id), addresses)
+              .secret(Stage.SECRET);
       nodes.add(Node.open(settings, CODEC, List.of(Binding.of(_ -> bouncer, FACE))));
       nodes.get(id).start(List.of());
     }

@@ -11,6 +11,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Puppet.Heard;
 import dev.piecewise.runtime.Puppet.Order;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.net.Secret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -29,6 +30,7 @@ import java.util.function.Function;
 /** Real nodes full of {@link Puppet}s, each on a loopback address of its own. */
 final class Stage implements AutoCloseable {
   static final Codec CODEC = Codec.of(List.of(ON_LOOP, ALIAS, ON_STORAGE), List.of());
+  static final Secret SECRET = Secret.draw();
 
   final Map<Integer, InetSocketAddress> addresses = Map.of(0, freeAddress(0), 1, freeAddress(1));
   final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
@@ -56,6 +58,7 @@ final class Stage implements AutoCloseable {
 
   NodeSettings settings(String cluster, int id, String subfolder) {
     return new NodeSettings(cluster, id, folder.resolve(subfolder), addresses)
+        .secret(SECRET)
         .eventLoops(2)
         .flushPause(Duration.ZERO)
         .onFailure(failures::add);

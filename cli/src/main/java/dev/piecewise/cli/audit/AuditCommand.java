@@ -3,13 +3,15 @@ package dev.piecewise.cli.audit;
 import dev.piecewise.audit.operator.Breach;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.operator.Operator;
-import dev.piecewise.audit.operator.Verbs;
 import dev.piecewise.audit.trial.Dossier;
 import dev.piecewise.audit.trial.Plan;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.audit.trial.Trial;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.ClusterFolder;
 import dev.piecewise.cli.cluster.Folders;
+import dev.piecewise.cli.cluster.SecretFile;
+import dev.piecewise.cli.cluster.SecretOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -91,7 +93,7 @@ public final class AuditCommand implements Callable<Integer> {
     OwnCluster own = new OwnCluster();
   }
 
-  private final Verbs verbs = new OwnVerbs();
+  @Mixin private SecretOption secret;
 
   @Override
   public Integer call() throws Exception {
@@ -130,7 +132,7 @@ public final class AuditCommand implements Callable<Integer> {
     }
     progress("Starting a cluster for this run...");
     Report report;
-    try (var _ = subject.own.up(dir, verbs)) {
+    try (var _ = subject.own.up(dir, new OwnVerbs(secret.givenSecret()))) {
       report = audit(plan, target, Optional.of(dir), dossier);
     }
     if (report.violations().isEmpty()) {
@@ -141,7 +143,10 @@ public final class AuditCommand implements Callable<Integer> {
 
   private Report audit(Plan plan, List<String> target, Optional<Path> dir, Dossier dossier)
       throws IOException, InterruptedException {
-    var operator = new Operator(verbs, target, recovery);
+    // Nodes that the audit runs by hand need the secret too, wherever it is kept.
+    Optional<SecretFile> file =
+        secret.givenSecret().or(() -> dir.map(it -> new ClusterFolder(it).secretFile()));
+    var operator = new Operator(new OwnVerbs(file), target, recovery);
     OwnCluster.require(operator.run(List.of("status")));
     progress("Auditing with seed %d, into %s...".formatted(plan.seed(), dossier.path()));
     new Trial(plan, operator, dir, dossier, this::progress).run();

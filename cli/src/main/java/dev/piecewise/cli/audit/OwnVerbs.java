@@ -2,15 +2,33 @@ package dev.piecewise.cli.audit;
 
 import dev.piecewise.audit.operator.Verbs;
 import dev.piecewise.cli.Piecewise;
+import dev.piecewise.cli.cluster.SecretFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** The verbs of this very build. A JVM takes too long to start for each look at the status. */
 public final class OwnVerbs implements Verbs {
+  private final Optional<SecretFile> secret;
+
+  /** Each verb finds the secret for itself. */
+  public OwnVerbs() {
+    this(Optional.empty());
+  }
+
+  /** If a secret is given, every verb gets it. */
+  public OwnVerbs(Optional<SecretFile> secret) {
+    this.secret = secret;
+  }
+
   @Override
-  public Outcome run(List<String> words) {
+  public Outcome run(List<String> given) {
+    var words = new ArrayList<>(given);
+    secret.ifPresent(file -> words.add("--secret-file=" + file.path()));
     var out = new StringWriter();
     var err = new StringWriter();
     int exitCode =
@@ -23,7 +41,10 @@ public final class OwnVerbs implements Verbs {
 
   @Override
   public List<String> launcher() {
-    return List.of(
+    var words = new ArrayList<String>();
+    secret.ifPresent(file -> words.addAll(List.of("env", SecretFile.VARIABLE + "=" + file.path())));
+    Collections.addAll(
+        words,
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
         "--enable-native-access=ALL-UNNAMED",
         "-XX:+UseSerialGC",
@@ -31,5 +52,6 @@ public final class OwnVerbs implements Verbs {
         "-cp",
         System.getProperty("java.class.path"),
         Piecewise.class.getName());
+    return words;
   }
 }

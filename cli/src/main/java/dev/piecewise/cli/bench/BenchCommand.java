@@ -147,7 +147,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       report = run(target.config(), target.local(), traffic);
     } else {
-      try (var scratch = new ScratchCluster("bench")) {
+      try (var scratch = new ScratchCluster("bench", target.givenSecret())) {
         progress("Starting a cluster for this run...");
         if (drill.blows.contains(Blow.KILL_COORDINATOR)) {
           shape.wantCoordinator();

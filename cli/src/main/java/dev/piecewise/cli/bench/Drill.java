@@ -61,7 +61,12 @@ final class Drill {
     this.options = options;
     this.hottestSlot = Cluster.slotOf(hottestKey);
     this.progress = progress;
-    processes = new Processes(new OwnVerbs(), cluster.folder().path(), cluster::ids, Map.of());
+    processes =
+        new Processes(
+            new OwnVerbs(cluster.folder().givenSecret()),
+            cluster.folder().path(),
+            cluster::ids,
+            Map.of());
     firewall =
         new Firewall(cluster.config().nodes().stream().map(it -> it.peer().resolve()).toList());
     if (options.blows.contains(Blow.CUT_OFF) && !Firewall.isAvailable()) {
@@ -174,7 +179,8 @@ final class Drill {
 
   private void change(String verb, Status.Shard shard, String how) {
     var outcome =
-        new OwnVerbs().run(List.of(verb, "" + shard.id(), how, "--dir=" + cluster.folder().path()));
+        new OwnVerbs(cluster.folder().givenSecret())
+            .run(List.of(verb, "" + shard.id(), how, "--dir=" + cluster.folder().path()));
     if (!outcome.succeeded()) {
       throw new Exit(Exit.FAILED, verb + " failed: " + outcome.lastWords());
     }

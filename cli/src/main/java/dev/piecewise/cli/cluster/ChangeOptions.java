@@ -43,7 +43,7 @@ final class ChangeOptions {
   /** Returns once the change has been made, and says so. */
   int make(List<?> words, Function<Ruling, String> sentence) throws InterruptedException {
     Survey before = Survey.of(target.config());
-    Ruling ruling = new Petition(words).put(before, timeout);
+    Ruling ruling = new Petition(words, target.secret()).put(before, timeout);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(ruling));

@@ -10,23 +10,26 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The folder of a local cluster: {@code cluster.json}, and for each node a data folder, a log and a
- * pid file.
+ * The folder of a local cluster: {@code cluster.json}, the {@code secret} unless another is given,
+ * and for each node a data folder, a log and a pid file.
  *
  * <p>A cluster exists exactly when {@code cluster.json} does, and no node runs before. That file
  * begins as {@code founding.json} and is renamed once every node's folder is ready. So a leftover
  * {@code founding.json} proves that the folders beside it never served and may be made again, and
  * nothing else ever allows that.
  */
-public record ClusterFolder(Path path) {
+public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
   public ClusterFolder {
     path = realPath(path.toAbsolutePath().normalize());
+  }
+
+  public ClusterFolder(Path path) {
+    this(path, SecretFile.inEnvironment());
   }
 
   /** Processes are recognised by their folders, so each folder must have just one spelling. */
@@ -62,6 +65,10 @@ public record ClusterFolder(Path path) {
     return folders;
   }
 
+  public SecretFile secretFile() {
+    return givenSecret.orElse(new SecretFile(path.resolve("secret")));
+  }
+
   Path pidFile(int node) {
     return path.resolve("node-" + node + ".pid");
   }
@@ -76,9 +83,8 @@ public record ClusterFolder(Path path) {
 
   /** Keeps out any other command that would start or stop nodes here. */
   Closeable lock() throws IOException {
-    Files.createDirectories(path);
-    var file =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    Folders.occupy(path);
+    FileChannel file = Folders.openPrivate(path.resolve("lock"));
     if (file.tryLock() == null) {
       file.close();
       throw new Exit(Exit.BAD_INPUT, path + " is in use by another up, down or start.");

@@ -3,8 +3,8 @@ package dev.piecewise.cli.cluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-/** The flag that names a local cluster. */
-class FolderOption {
+/** The flags that name a local cluster. */
+class FolderOption extends SecretOption {
   @Option(
       names = "--dir",
       paramLabel = "D",
@@ -12,6 +12,6 @@ class FolderOption {
   Path dir;
 
   ClusterFolder folder() {
-    return new ClusterFolder(dir == null ? Folders.home().resolve("cluster") : dir);
+    return new ClusterFolder(dir == null ? Folders.home().resolve("cluster") : dir, givenSecret());
   }
 }

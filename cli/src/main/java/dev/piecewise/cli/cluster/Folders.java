@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Files and folders on the operator's machine. */
 public final class Folders {
@@ -37,13 +39,29 @@ public final class Folders {
     }
   }
 
-  /** After a crash the file is either as it was or complete. */
+  /** Makes a folder that only its owner can enter, or closes an empty one to others. */
+  static void occupy(Path folder) throws IOException {
+    dev.piecewise.runtime.disk.Folders.occupy(folder);
+  }
+
+  /** Opens a file for writing. If it is new, only its owner can read it. */
+  static FileChannel openPrivate(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
   static void writeConfig(Path file, ClusterConfig config) throws IOException {
+    write(file, (Json.write(config) + "\n").getBytes(UTF_8));
+  }
+
+  /** After a crash the file is either as it was or complete. */
+  static void write(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".next");
     Files.deleteIfExists(draft);
-    try (var out = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      for (var bytes = ByteBuffer.wrap((Json.write(config) + "\n").getBytes(UTF_8));
-          bytes.hasRemaining(); ) {
+    try (var out = openPrivate(draft)) {
+      for (var bytes = ByteBuffer.wrap(content); bytes.hasRemaining(); ) {
         out.write(bytes);
       }
       out.force(true);

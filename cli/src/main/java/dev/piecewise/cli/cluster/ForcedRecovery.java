@@ -1,8 +1,8 @@
 package dev.piecewise.cli.cluster;
 
-import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
@@ -56,6 +56,7 @@ final class ForcedRecovery {
   }
 
   private final Survey cluster;
+  private final Secret secret;
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
@@ -72,8 +73,10 @@ final class ForcedRecovery {
   private boolean lossDeclared;
 
   /** The survivors are the nodes that answered the survey. */
-  ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
+  ForcedRecovery(
+      Survey cluster, Secret secret, List<Integer> lost, Instant deadline, Listener listener) {
     this.cluster = cluster;
+    this.secret = secret;
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
@@ -110,7 +113,7 @@ final class ForcedRecovery {
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
+      var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList(), secret);
       Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
       lossDeclared = true;
       return Optional.of("the lost nodes to be removed");
@@ -200,7 +203,7 @@ final class ForcedRecovery {
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
     var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
     Stream.concat(step.stream(), nodes.stream()).forEach(word -> command.add(word.toString()));
-    try (var client = new Client(cluster.config().node(node).client().resolve(), SILENCE)) {
+    try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
         return Json.read(json, RecoveryState.class);

@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
@@ -36,7 +37,8 @@ final class Joining {
    * The cluster, with this node in it. The description is kept in the data folder, so that a
    * restart needs neither the directory nor the contact.
    */
-  ClusterConfig enter(Path data, TuningOptions tuning) throws IOException, InterruptedException {
+  ClusterConfig enter(Path data, TuningOptions tuning, Secret secret)
+      throws IOException, InterruptedException {
     Path file = data.resolve("cluster.json");
     if (Files.exists(file)) {
       return Folders.readConfig(file);
@@ -46,13 +48,13 @@ final class Joining {
     requireAllowed(tuning, config);
     if (idIn(config).isEmpty()) {
       Ports.requireFree(List.of(self));
-      Petition.requireDone(Petition.toJoin(self).put(Survey.of(config), LIMIT));
+      Petition.requireDone(Petition.toJoin(self, secret).put(Survey.of(config), LIMIT));
       config = Survey.of(config).config();
     }
     if (idIn(config).isEmpty()) {
       throw new Exit(Exit.FAILED, "this node has joined, but no node says so yet: start it again.");
     }
-    Files.createDirectories(data);
+    Folders.occupy(data);
     Folders.writeConfig(file, config);
     return config;
   }

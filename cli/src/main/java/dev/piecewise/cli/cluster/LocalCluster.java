@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       ClusterConfig shaped = shape.applyTo(before);
       String name = keys.map(it -> Cargo.nameFor(shaped.name(), it)).orElse(shaped.name());
       var cluster = new LocalCluster(folder, shaped.named(name), tenure);
+      cluster.provideSecret();
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
         folder.found(cluster.config, keys);
@@ -73,6 +75,19 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       cluster.awaitServing();
       return cluster;
     }
+  }
+
+  /** Draws one if there is none. No data depends on it, but nodes that are running do. */
+  private void provideSecret() throws IOException {
+    SecretFile file = folder.secretFile();
+    if (folder.givenSecret().isEmpty() && Files.notExists(file.path())) {
+      if (ids().stream().anyMatch(id -> process(id).isPresent())) {
+        throw new Exit(
+            Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
+      }
+      file.draw();
+    }
+    file.read();
   }
 
   /**
@@ -100,8 +115,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     Ports.requireFree(List.of(member));
     Survey survey = survey();
     boolean taken = id < survey.config().nodes().size() && !survey.config().node(id).equals(member);
-    if (taken
-        || Petition.requireDone(Petition.toJoin(member).put(survey, Joining.LIMIT)).node() != id) {
+    Petition join = Petition.toJoin(member, folder.secretFile().read());
+    if (taken || Petition.requireDone(join.put(survey, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =

@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.runtime.net.NameResolver;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.Bootstrap;
 import dev.piecewise.store.server.node.Cargo;
@@ -29,10 +30,10 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Runs one node in the foreground, for real machines.",
-      "Every node gets the same description of the cluster, from a file or from flags. To make a"
-          + " new cluster, first run this once with --found for each node, and then start them all."
-          + " A node that starts on an empty folder never founds anything: it waits to copy its"
-          + " shards from the others.",
+      "Every node gets the same description of the cluster, from a file or from flags, and the same"
+          + " secret. To make a new cluster, first run this once with --found for each node, and"
+          + " then start them all. A node that starts on an empty folder never founds anything: it"
+          + " waits to copy its shards from the others.",
       "A new node enters a running cluster with --join, and is started the same way ever after."
     })
 public final class NodeCommand implements Callable<Integer> {
@@ -56,6 +57,7 @@ public final class NodeCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Description description;
 
+  @Mixin private SecretOption secretOption;
   @Mixin private TuningOptions tuning;
   @Mixin private LoadOptions load;
 
@@ -113,8 +115,9 @@ public final class NodeCommand implements Callable<Integer> {
     if (joining == null ? givenId == null : givenId != null || found) {
       throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
     }
+    Secret secret = secretOption.secret();
     ClusterConfig given =
-        joining == null ? Exit.onBadInput(this::described) : joining.enter(data, tuning);
+        joining == null ? Exit.onBadInput(this::described) : joining.enter(data, tuning, secret);
     ClusterConfig config = Exit.onBadInput(() -> tuned(given));
     int id =
         joining == null
@@ -145,13 +148,13 @@ public final class NodeCommand implements Callable<Integer> {
     if (untilEndOfInput) {
       Thread.ofPlatform().daemon().name("input").start(ended);
     }
-    var bootstrap = new Bootstrap(config, id, data);
+    var bootstrap = new Bootstrap(config, id, data, secret);
     // A node that has joined takes its description from the very folder that is in question.
     Optional<ClusterConfig> founded = bootstrap.run(joining != null, ended::isDone);
     if (founded.isEmpty()) {
       return Exit.HELD;
     }
-    Keeper.keep(data, onFailure -> StoreNode.start(founded.get(), id, data, onFailure));
+    Keeper.keep(data, onFailure -> StoreNode.start(founded.get(), id, data, secret, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     bootstrap.awaitConfirmation(ended::isDone);
     ended.get();

@@ -57,11 +57,13 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.addAll(List.of(Piecewise.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
+    command.addAll(List.of("--secret-file", folder.secretFile().path().toString()));
 
     if (tenure == LocalCluster.Tenure.WHILE_THIS_PROCESS_LIVES) {
       // Its input is a pipe from this process, which closes however that ends.
       command.add("--until-end-of-input");
     }
+    Folders.openPrivate(folder.log(id)).close();
     var builder =
         new ProcessBuilder(command)
             .directory(folder.path().toFile())

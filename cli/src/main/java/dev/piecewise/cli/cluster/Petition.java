@@ -1,8 +1,8 @@
 package dev.piecewise.cli.cluster;
 
-import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
@@ -30,13 +30,17 @@ final class Petition {
 
   private final List<String> command = new ArrayList<>(List.of("PIECEWISE", "CHANGE"));
 
-  Petition(List<?> words) {
+  private final Secret secret;
+
+  Petition(List<?> words, Secret secret) {
+    this.secret = secret;
     command.add(Long.toString(new SecureRandom().nextLong()));
     words.forEach(word -> command.add(word.toString()));
   }
 
-  static Petition toJoin(ClusterConfig.Member node) {
-    return new Petition(List.of("JOIN", node.client(), node.peer(), !node.coordinatorOnly()));
+  static Petition toJoin(ClusterConfig.Member node, Secret secret) {
+    return new Petition(
+        List.of("JOIN", node.client(), node.peer(), !node.coordinatorOnly()), secret);
   }
 
   /** Returns {@link Ruling#PENDING} if the time runs out. */
@@ -50,7 +54,7 @@ final class Petition {
     Instant heard = Instant.now();
     for (int turn = 0; Instant.now().isBefore(deadline); turn++) {
       Address node = cluster.config().node(nodes.get(turn % nodes.size())).client();
-      try (var client = new Client(node.resolve(), SILENCE)) {
+      try (var client = Operators.connect(node, secret, SILENCE)) {
         for (int ask = 0; ask < ASKS_OF_ONE_NODE && Instant.now().isBefore(deadline); ask++) {
           if (!(client.call(command) instanceof Reply.Bulk(String json))) {
             break;

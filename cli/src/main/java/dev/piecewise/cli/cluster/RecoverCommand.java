@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
@@ -88,7 +89,8 @@ public final class RecoverCommand implements Callable<Integer> {
             progress.println(describe(transaction));
           }
         };
-    new ForcedRecovery(cluster, lost, deadline, listener).run();
+    Secret secret = target.secret();
+    new ForcedRecovery(cluster, secret, lost, deadline, listener).run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
       if (local.isPresent()) {
@@ -98,7 +100,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     progress.println("Every shard has a leader.");
     progress.flush();
-    ShardReconciliation.Report reconciliation = ShardReconciliation.run(cluster, deadline);
+    ShardReconciliation.Report reconciliation = ShardReconciliation.run(cluster, secret, deadline);
     if (json) {
       out.println(Json.write(new Report(lost, forced, atRisk, reconciliation)));
     } else {

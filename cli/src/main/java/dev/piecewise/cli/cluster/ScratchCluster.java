@@ -16,8 +16,12 @@ public final class ScratchCluster implements AutoCloseable {
 
   /** Makes the folder, on the repository's disk: the system's temporary one may be memory. */
   public ScratchCluster(String purpose) throws IOException {
+    this(purpose, SecretFile.inEnvironment());
+  }
+
+  public ScratchCluster(String purpose, Optional<SecretFile> secret) throws IOException {
     Path home = Files.createDirectories(Folders.home());
-    folder = new ClusterFolder(Files.createTempDirectory(home, purpose + "-"));
+    folder = new ClusterFolder(Files.createTempDirectory(home, purpose + "-"), secret);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 

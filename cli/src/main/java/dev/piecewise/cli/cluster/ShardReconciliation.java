@@ -1,8 +1,8 @@
 package dev.piecewise.cli.cluster;
 
-import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.participant.Reconciler.UnrecordedSplit;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.ReconciliationReport;
@@ -57,6 +57,7 @@ final class ShardReconciliation {
   }
 
   private final Survey cluster;
+  private final Secret secret;
   private final String runId = UUID.randomUUID().toString();
   private final Set<Slots> slots = new LinkedHashSet<>();
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
@@ -64,16 +65,17 @@ final class ShardReconciliation {
 
   private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
-  private ShardReconciliation(Survey cluster) {
+  private ShardReconciliation(Survey cluster, Secret secret) {
     this.cluster = cluster;
+    this.secret = secret;
   }
 
   /** Goes through the nodes that answered the survey, and changes to the next if one fails. */
-  static Report run(Survey cluster, Instant deadline) throws InterruptedException {
+  static Report run(Survey cluster, Secret secret, Instant deadline) throws InterruptedException {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     }
-    return new ShardReconciliation(cluster).runUntil(deadline);
+    return new ShardReconciliation(cluster, secret).runUntil(deadline);
   }
 
   private Report runUntil(Instant deadline) throws InterruptedException {
@@ -110,7 +112,8 @@ final class ShardReconciliation {
   private Optional<String> order(UnrecordedSplit split) throws InterruptedException {
     Ruling ruling =
         splits
-            .computeIfAbsent(split, it -> new Petition(List.of("SPLIT", it.shard(), it.at())))
+            .computeIfAbsent(
+                split, it -> new Petition(List.of("SPLIT", it.shard(), it.at()), secret))
             .put(cluster, SPLIT_WAIT);
     if (ruling.result() != Ruling.State.PENDING) {
       splits.remove(split);
@@ -127,7 +130,7 @@ final class ShardReconciliation {
   }
 
   private Optional<ReconciliationReport> poll(int node) {
-    try (var client = new Client(cluster.config().node(node).client().resolve(), SILENCE)) {
+    try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
       return client.call("PIECEWISE", "RECONCILE", runId) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.read(json, ReconciliationReport.class))
           : Optional.empty();

@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.util.Optional;
@@ -26,6 +27,11 @@ public final class TargetOptions extends FolderOption {
       throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
     }
     return Survey.configAt(Exit.onBadInput(() -> Address.parse(connect)));
+  }
+
+  @Override
+  Secret secret() {
+    return connect == null ? folder().secretFile().read() : super.secret();
   }
 
   /** Empty unless it is on this machine. */

@@ -9,6 +9,7 @@ import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.net.Outbox;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.net.InetSocketAddress;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A peer whose frames and messages are well formed, and make no sense. */
+/** A peer that has the secret, and whose frames and messages are well formed, and make no sense. */
 @Timeout(180)
 class AbsurdPeerTest implements Network.Listener {
   @TempDir Path dir;
@@ -33,7 +34,8 @@ class AbsurdPeerTest implements Network.Listener {
     var config = folder.config().orElseThrow();
     var home = new InetSocketAddress("127.0.9.66", 0);
     var settings =
-        new Network.Settings(config.identity(), 66, home, Duration.ofSeconds(60), Duration.ZERO);
+        new Network.Settings(
+            config.identity(), cluster.secret(), 66, home, Duration.ofSeconds(60), Duration.ZERO);
     try (var stranger = new Network(settings, RecordingPlan.codec(), this)) {
       try (var client = cluster.connect(0)) {
         client.call("SET", "kept", "yes");
@@ -43,10 +45,14 @@ class AbsurdPeerTest implements Network.Listener {
 
       // Once in the log, this would stop the node at every start.
       outbox.add(new Envelope(Log.REPLICA.at(0, "0"), new Log.Propose(1, "no batch")));
+      // These would erase the shard, or have its host believe that it is gone.
+      outbox.add(new Envelope(Tenancy.TENANT.at(0, "0"), new Tenancy.Leave()));
+      outbox.add(new Envelope(Log.OWNER.at(0, "0"), new Log.Erased()));
+      outbox.add(new Envelope(Tenancy.LANDLORD.at(0), new Tenancy.Left(0)));
       outbox.flush();
       cluster.await(
-          "it is dropped",
-          _ -> cluster.marks("runtime: messages from afar to a local interface", 0) == 1);
+          "they are dropped",
+          _ -> cluster.marks("runtime: messages from afar to a local interface", 0) == 4);
 
       var headless = new Raft.Append(9, 66, null, List.of(), 0, 0, 0, Optional.empty());
       outbox.add(new Envelope(Raft.PEER.at(0, "0"), headless));

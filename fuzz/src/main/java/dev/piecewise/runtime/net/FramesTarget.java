@@ -17,15 +17,19 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
-/** A peer's hello and frames. A piece that begins with '!' is sent raw, and any other is sealed. */
+/**
+ * A peer's hello and frames, once it has proved itself. A piece that begins with '!' is sent raw,
+ * and any other is sealed.
+ */
 public final class FramesTarget implements Target, Network.Listener {
   private static final Interface<String> FACE = Interface.of("face", String.class);
 
+  private final Secret secret = Secret.draw();
   private final Codec codec = Codec.of(List.of(FACE), List.of());
   private final Network network =
       new Network(
           new Network.Settings(
-              "c", 0, new InetSocketAddress(0), Duration.ofSeconds(1), Duration.ZERO),
+              "c", secret, 0, new InetSocketAddress(0), Duration.ofSeconds(1), Duration.ZERO),
           codec,
           this);
 
@@ -35,6 +39,11 @@ public final class FramesTarget implements Target, Network.Listener {
   @Override
   public void run(byte[] input) {
     var channel = new EmbeddedChannel(new Link(network, null));
+    var handshake = Handshake.dialling(secret, 0);
+    channel.writeInbound(handshake.challenge());
+    ByteBuf challenge = channel.readOutbound();
+    channel.writeInbound(handshake.take(Frames.take(challenge, Hello.MAX_BYTES)).orElseThrow());
+    challenge.release();
     for (byte[] piece : Pieces.of(input)) {
       if (channel.isOpen() && piece.length > 0) {
         ByteBuf bytes = Unpooled.wrappedBuffer(piece, 1, piece.length - 1);

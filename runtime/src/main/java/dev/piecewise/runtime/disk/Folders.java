@@ -5,27 +5,50 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
 
 /** A synced file survives a power cut only if the names that lead to it do. */
 public final class Folders {
   private static final int PROBE_BYTES = 4 << 20;
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
   private Folders() {}
 
-  /** Creates a folder and any missing parents, durably. */
+  /** Creates a folder and any missing parents, durably, for their owner alone. */
   public static void create(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (!Files.isDirectory(folder)) {
       create(parent);
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       force(parent);
+    }
+  }
+
+  /**
+   * The same, and an empty folder that someone else has made for the purpose is closed to others
+   * too. One that holds anything may have other uses, and keeps its permissions.
+   */
+  public static void occupy(Path folder) throws IOException {
+    create(folder);
+    try (var entries = Files.list(folder)) {
+      if (entries.allMatch(entry -> entry.endsWith("lost+found"))) {
+        try {
+          Files.setPosixFilePermissions(folder, OWNER_ONLY);
+        } catch (FileSystemException _) {
+          // It is another user's, as a mounted volume may be. The folders made in it are private.
+        }
+      }
     }
   }
 

@@ -56,7 +56,8 @@ public final class RowSorter {
 
   /** The folder is for scratch, and is the caller's to erase. */
   public RowSorter(Path folder, int bins, Codec codec) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    Folders.create(folder);
+    this.folder = folder;
     this.codec = codec;
     locks = Stream.generate(Object::new).limit(bins).toArray();
     RocksStore.loadLibrary(folder.toAbsolutePath());

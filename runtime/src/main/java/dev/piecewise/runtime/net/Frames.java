@@ -11,7 +11,9 @@ import java.util.zip.CRC32C;
  * checksum both cover the kind and the payload.
  */
 final class Frames {
-  /** The first frame in each direction. Its payload is a {@link Hello}. */
+  /**
+   * The first frame in each direction after the {@link Handshake}. Its payload is a {@link Hello}.
+   */
   static final byte HELLO = 1;
 
   /** Asks for a {@link #PONG}. */
@@ -25,7 +27,13 @@ final class Frames {
   /** The same, after the life and the stamp of the sender's {@link CausalClock}. */
   static final byte STAMPED_MESSAGES = 5;
 
-  /** An {@link Inquiry}, in place of the handshake. It has no payload. */
+  /** The format's version and random bytes, with which each side begins the {@link Handshake}. */
+  static final byte CHALLENGE = 6;
+
+  /** The signature with which each side ends it. */
+  static final byte PROOF = 7;
+
+  /** An {@link Inquiry}, in place of the hello. It has no payload. */
   static final byte INQUIRY = 16;
 
   static final byte INQUIRY_ANSWER = 17;

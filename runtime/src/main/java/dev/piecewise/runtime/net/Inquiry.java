@@ -11,12 +11,17 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Asks a peer port which cluster its node belongs to. Unlike the handshake, this works between
- * nodes of different clusters, and with a node that has not started its {@link Network} yet.
+ * Asks a peer port which cluster its node belongs to. Unlike a hello, this works between nodes of
+ * different clusters that have the same secret, and with a node that has not started its {@link
+ * Network} yet.
  */
 public final class Inquiry {
+  private static final Logger log = LoggerFactory.getLogger(Inquiry.class);
   private static final int MAX_ANSWER_BYTES = 1 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -45,10 +50,14 @@ public final class Inquiry {
   private Inquiry() {}
 
   /** Blocks. Empty if no answer comes in time. Like any peer, it dials from its node's host. */
-  public static Optional<Answer> ask(InetSocketAddress own, InetSocketAddress peer) {
+  public static Optional<Answer> ask(
+      Secret secret, InetSocketAddress own, int node, InetSocketAddress peer) {
     try (var socket = new Socket()) {
       socket.bind(new InetSocketAddress(own.getAddress(), 0));
       socket.connect(peer, (int) TIMEOUT.toMillis());
+      var handshake = Handshake.dialling(secret, node);
+      write(socket, handshake.challenge());
+      complete(handshake, socket);
       write(socket, Frames.empty(Frames.INQUIRY));
       return Answer.read(read(socket, MAX_ANSWER_BYTES));
     } catch (IOException | CorruptedFrameException _) {
@@ -59,10 +68,13 @@ public final class Inquiry {
   /** Answers inquiries, and nothing else, until it is closed. */
   public static final class Responder implements AutoCloseable {
     private final ServerSocket listener;
+    private final Secret secret;
     private final Answer answer;
+    private final AtomicBoolean complained = new AtomicBoolean();
     private final Thread acceptor;
 
-    public Responder(InetSocketAddress address, Answer answer) throws IOException {
+    public Responder(Secret secret, InetSocketAddress address, Answer answer) throws IOException {
+      this.secret = secret;
       this.answer = answer;
       listener = Transport.listenOn(address);
       acceptor = Thread.ofVirtual().start(this::accept);
@@ -81,11 +93,16 @@ public final class Inquiry {
 
     private void respond(Socket socket) {
       try (socket) {
+        complete(Handshake.listening(secret, answer.node()), socket);
         if (read(socket, Hello.MAX_BYTES).readByte() == Frames.INQUIRY) {
           write(socket, answer.toFrame());
         }
-      } catch (IOException | CorruptedFrameException _) {
-        // It was no inquirer, or it will ask again.
+      } catch (CorruptedFrameException refusal) {
+        if (!complained.getAndSet(true)) {
+          log.warn("Hanging up on {}: {}", socket.getRemoteSocketAddress(), refusal.getMessage());
+        }
+      } catch (IOException _) {
+        // It will ask again.
       }
     }
 
@@ -97,6 +114,16 @@ public final class Inquiry {
         acceptor.join();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** The sides take turns, so no read takes bytes of a later frame. */
+  private static void complete(Handshake handshake, Socket socket) throws IOException {
+    while (!handshake.isDone()) {
+      Optional<ByteBuf> reply = handshake.take(read(socket, Hello.MAX_BYTES));
+      if (reply.isPresent()) {
+        write(socket, reply.get());
       }
     }
   }

@@ -27,6 +27,7 @@ final class Link extends ByteToMessageDecoder {
 
   private final Network network;
   private final boolean dialled;
+  private final Handshake handshake;
   private Peer peer;
   private Channel channel;
   private boolean greeted;
@@ -41,6 +42,7 @@ final class Link extends ByteToMessageDecoder {
     this.network = network;
     this.peer = peer;
     this.dialled = peer != null;
+    handshake = network.handshakeWith(peer);
   }
 
   @Override
@@ -48,7 +50,7 @@ final class Link extends ByteToMessageDecoder {
     channel = context.channel();
     network.crowd().entered(channel);
     if (dialled) {
-      channel.writeAndFlush(network.helloTo(peer).toFrame());
+      channel.writeAndFlush(handshake.challenge());
     }
     var sweep =
         context
@@ -87,6 +89,13 @@ final class Link extends ByteToMessageDecoder {
       return;
     }
     tookFrame = true;
+    if (!handshake.isDone()) {
+      handshake.take(frame).ifPresent(channel::writeAndFlush);
+      if (handshake.isDone() && dialled) {
+        channel.writeAndFlush(network.helloTo(peer).toFrame());
+      }
+      return;
+    }
     if (!greeted && !dialled && frame.getByte(frame.readerIndex()) == Frames.INQUIRY) {
       in.skipBytes(in.readableBytes());
       channel.config().setAutoRead(false);

@@ -50,12 +50,18 @@ public final class Network implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(25);
 
   /**
+   * @param secret what a peer must prove that it has
    * @param address where this node listens; it dials from the same host
    * @param patience how long a ping may go unanswered before the peer is suspected
    * @param linkDelay added to every message, for benchmarks
    */
   public record Settings(
-      String cluster, int node, InetSocketAddress address, Duration patience, Duration linkDelay) {}
+      String cluster,
+      Secret secret,
+      int node,
+      InetSocketAddress address,
+      Duration patience,
+      Duration linkDelay) {}
 
   /** The rest of the node. Called on the network thread, apart from {@link #count}. */
   public interface Listener {
@@ -337,6 +343,13 @@ public final class Network implements AutoCloseable {
         .connect(address, new InetSocketAddress(settings.address().getAddress(), 0))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .channel();
+  }
+
+  /** The peer is null for a connection that was accepted. */
+  Handshake handshakeWith(Peer dialled) {
+    return dialled == null
+        ? Handshake.listening(settings.secret(), settings.node())
+        : Handshake.dialling(settings.secret(), dialled.node());
   }
 
   Hello helloTo(Peer peer) {

@@ -7,6 +7,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.net.CausalClock;
 import dev.piecewise.runtime.record.Head.Ending;
 import dev.piecewise.runtime.record.Head.Field;
@@ -52,7 +53,8 @@ public final class Recorder implements CausalClock, AutoCloseable {
     this.codec = codec;
     encoders = ThreadLocal.withInitial(codec::newEncoder);
     setAsideUnless(scope.folder(), scope.label());
-    Files.writeString(Files.createDirectories(scope.folder()).resolve("scope"), scope.label());
+    Folders.create(scope.folder());
+    Files.writeString(scope.folder().resolve("scope"), scope.label());
     earlierBytes = bytesIn(scope.folder());
     List<Path> lives = Life.foldersIn(scope.folder());
     Head previous = lives.isEmpty() ? null : closeLife(lives.getLast());

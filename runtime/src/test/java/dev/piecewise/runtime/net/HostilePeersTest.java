@@ -35,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Peers that know the handshake and mean harm. After each, an honest peer is still heard. */
+/** Peers that have the secret and mean harm. After each, an honest peer is still heard. */
 @Timeout(120)
 class HostilePeersTest implements Network.Listener {
   private static final Interface<Object> FACE = Interface.of("face", Object.class);
@@ -58,7 +58,9 @@ class HostilePeersTest implements Network.Listener {
       address = (InetSocketAddress) free.getLocalSocketAddress();
     }
     // So patient that no peer here need answer pings.
-    var settings = new Network.Settings("cluster", 0, address, Duration.ofHours(1), Duration.ZERO);
+    var settings =
+        new Network.Settings(
+            "cluster", ByHand.SECRET, 0, address, Duration.ofHours(1), Duration.ZERO);
     network = new Network(settings, CODEC, this);
     network.meet(HONEST, new InetSocketAddress(HOME, 1));
     network.listen();
@@ -78,7 +80,7 @@ class HostilePeersTest implements Network.Listener {
 
   @Test
   void anImpostorCannotTakeALivePeersPlace() throws IOException {
-    Socket impostor = connect(ELSEWHERE);
+    Socket impostor = ByHand.proved(connect(ELSEWHERE));
     impostor.getOutputStream().write(helloFrom(HONEST));
     assertThat(impostor.getInputStream().read()).as("an answer").isEqualTo(-1);
   }
@@ -155,9 +157,13 @@ class HostilePeersTest implements Network.Listener {
             }
           }
         };
-    var settings = new Network.Settings("cluster", 0, address, Duration.ofHours(1), Duration.ZERO);
+    var settings =
+        new Network.Settings(
+            "cluster", ByHand.SECRET, 0, address, Duration.ofHours(1), Duration.ZERO);
     try (var deserted = new Network(settings, CODEC, this)) {
-      var channel = new EmbeddedChannel(deaf, new Link(deserted, null));
+      var channel = new EmbeddedChannel(new Link(deserted, null));
+      ByHand.prove(channel);
+      channel.pipeline().addFirst(deaf);
       channel.writeInbound(wrappedBuffer(helloFrom(7)), Unpooled.copyInt(1 << 20, 0));
       for (int sweep = 0; sweep < 4 && channel.isOpen(); sweep++) {
         channel.writeInbound(wrappedBuffer(more));
@@ -183,7 +189,7 @@ class HostilePeersTest implements Network.Listener {
   }
 
   private Socket greet(int node, InetAddress from) throws IOException {
-    Socket socket = connect(from);
+    Socket socket = ByHand.proved(connect(from));
     socket.getOutputStream().write(helloFrom(node));
     socket.getInputStream().skipNBytes(helloFrom(node).length);
     return socket;

@@ -49,7 +49,8 @@ class LinkTest implements Network.Listener {
       address = (InetSocketAddress) free.getLocalSocketAddress();
     }
     var settings =
-        new Network.Settings("cluster", 0, address, Duration.ofMillis(200), Duration.ZERO);
+        new Network.Settings(
+            "cluster", ByHand.SECRET, 0, address, Duration.ofMillis(200), Duration.ZERO);
     network = new Network(settings, CODEC, this);
     network.listen();
   }
@@ -62,7 +63,7 @@ class LinkTest implements Network.Listener {
 
   @Test
   void aPeerThatFallsSilentIsPingedSuspectedAndHungUpOn() throws Exception {
-    try (var socket = new Socket(address.getAddress(), address.getPort())) {
+    try (var socket = ByHand.proved(new Socket(address.getAddress(), address.getPort()))) {
       socket.getOutputStream().write(HELLO);
       socket.getInputStream().skipNBytes(HELLO.length);
       network.watch(1);
@@ -75,7 +76,7 @@ class LinkTest implements Network.Listener {
   /** The peer's pings are answered on the older connection, so it has no reason to dial again. */
   @Test
   void aPeerThatCannotBeDialledIsReachedOnItsOlderConnectionOnceTheNewerCloses() throws Exception {
-    try (var older = new Socket(address.getAddress(), address.getPort())) {
+    try (var older = ByHand.proved(new Socket(address.getAddress(), address.getPort()))) {
       older.setSoTimeout(1000 * Link.SWEEP_SECONDS / 2);
       older.getOutputStream().write(HELLO);
       older.getInputStream().skipNBytes(HELLO.length);
@@ -155,7 +156,7 @@ class LinkTest implements Network.Listener {
     var speech = new ByteArrayOutputStream();
     speech.writeBytes(hello);
     speech.writeBytes(frame);
-    try (var socket = new Socket(address.getAddress(), address.getPort())) {
+    try (var socket = ByHand.proved(new Socket(address.getAddress(), address.getPort()))) {
       speech.writeTo(socket.getOutputStream());
       socket.shutdownOutput();
       return socket.getInputStream().readAllBytes();

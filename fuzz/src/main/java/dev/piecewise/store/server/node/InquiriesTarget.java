@@ -9,7 +9,7 @@ import java.util.List;
 /** A peer's answer to an inquiry: ignored, or else understood exactly as it was written. */
 public final class InquiriesTarget implements Target {
   /** The frame's kind, the format's version and the node. */
-  private static final String HEADER = "\021\0\0\0\2\0\0\0\1";
+  private static final String HEADER = "\021\0\0\0\3\0\0\0\1";
 
   private final ClusterConfig config =
       new ClusterConfig(

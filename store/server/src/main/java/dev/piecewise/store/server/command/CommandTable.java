@@ -20,14 +20,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Every command that a node understands. Safe to share between threads. */
 public final class CommandTable {
   private final Map<String, Signature> signatures = new LinkedHashMap<>();
   private final Catalogue catalogue;
 
-  /** The {@code retention} and the {@code clock} limit how far off a TXN's deadline may be. */
+  /** A table that takes nobody for an operator. */
   public CommandTable(boolean allowFlush, Duration retention, InstantSource clock) {
+    this(allowFlush, retention, clock, _ -> false);
+  }
+
+  /** The {@code retention} and the {@code clock} limit how far off a TXN's deadline may be. */
+  public CommandTable(
+      boolean allowFlush,
+      Duration retention,
+      InstantSource clock,
+      Predicate<Bytes> isOperatorToken) {
     add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, Shape.FIRST_VALUE));
     add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, Shape.ALL_VALUES));
     add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, Shape.SUM));
@@ -62,8 +72,8 @@ public final class CommandTable {
     add("ping", -1, NONE, SessionCommands::ping);
     add("echo", 2, NONE, SessionCommands::echo);
     add("quit", -1, NONE, _ -> new Parsed.Goodbye(Reply.OK));
-    add("hello", -1, NONE, SessionCommands::hello);
-    add("auth", -2, NONE, SessionCommands::auth);
+    add("hello", -1, NONE, in -> SessionCommands.hello(in, isOperatorToken));
+    add("auth", -2, NONE, in -> SessionCommands.auth(in, isOperatorToken));
     add("select", 2, NONE, SessionCommands::select);
     add("client", -2, NONE, SessionCommands::client);
     add("info", -1, NONE, SessionCommands::info);

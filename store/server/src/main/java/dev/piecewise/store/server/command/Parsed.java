@@ -13,5 +13,12 @@ public sealed interface Parsed permits Call, Parsed.Goodbye, Parsed.Admin {
   record Goodbye(Reply reply) implements Parsed {}
 
   /** A question for this node's operator interface. */
-  record Admin(List<Bytes> arguments) implements Parsed {}
+  record Admin(List<Bytes> arguments) implements Parsed {
+    private static final List<String> PUBLIC = List.of("CONFIG", "NODE", "CHART");
+
+    /** All do, apart from the questions that {@code status} and {@code locate} ask. */
+    public boolean needsOperator() {
+      return PUBLIC.stream().noneMatch(arguments.getFirst().utf8()::equalsIgnoreCase);
+    }
+  }
 }

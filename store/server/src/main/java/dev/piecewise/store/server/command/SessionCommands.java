@@ -3,11 +3,13 @@ package dev.piecewise.store.server.command;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.server.command.SessionRequest.Label;
+import dev.piecewise.store.server.command.SessionRequest.User;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The commands that need no store. Every error is found here, so none can fail inside EXEC. */
 final class SessionCommands {
@@ -35,8 +37,8 @@ final class SessionCommands {
     return OK;
   }
 
-  /** Answers as a Redis without a password does. */
-  static Call auth(Arguments in) {
+  /** Answers as a Redis does whose default user has no password. */
+  static Call auth(Arguments in, Predicate<Bytes> isOperatorToken) {
     if (in.left() == 1) {
       throw Misuse.failing(
           "AUTH <password> called without any password configured for the default user. Are you"
@@ -45,24 +47,24 @@ final class SessionCommands {
     if (in.left() > 2) {
       throw Misuse.failing(Problems.SYNTAX);
     }
-    logIn(in);
-    return OK;
+    return new Call.Local(new SessionRequest.LogIn(logIn(in, isOperatorToken)));
   }
 
-  static Call hello(Arguments in) {
+  static Call hello(Arguments in, Predicate<Bytes> isOperatorToken) {
     Optional<Integer> protocol = in.hasMore() ? Optional.of(protocol(in.word())) : Optional.empty();
     Optional<String> name = Optional.empty();
+    Optional<User> user = Optional.empty();
     while (in.hasMore()) {
       String option = in.name();
       if (option.equals("auth") && in.left() >= 2) {
-        logIn(in);
+        user = Optional.of(logIn(in, isOperatorToken));
       } else if (option.equals("setname") && in.hasMore()) {
         name = Optional.of(label(in));
       } else {
         throw Misuse.failing("Syntax error in HELLO option '" + in.latest() + "'");
       }
     }
-    return new Call.Local(new SessionRequest.Hello(protocol, name));
+    return new Call.Local(new SessionRequest.Hello(protocol, name, user));
   }
 
   static Call client(Arguments in) {
@@ -114,13 +116,16 @@ final class SessionCommands {
         Reply.error("unknown subcommand '" + in.latest() + "'. Try " + command + " HELP."));
   }
 
-  private static void logIn(Arguments in) {
-    Bytes user = in.word();
-    in.word();
-    if (!user.utf8().equals("default")) {
-      throw Misuse.failing(
-          new Reply.Problem("WRONGPASS invalid username-password pair or user is disabled."));
+  private static User logIn(Arguments in, Predicate<Bytes> isOperatorToken) {
+    String user = in.word().utf8();
+    Bytes password = in.word();
+    if (user.equals("default")) {
+      return User.DEFAULT;
+    } else if (user.equals("operator") && isOperatorToken.test(password)) {
+      return User.OPERATOR;
     }
+    throw Misuse.failing(
+        new Reply.Problem("WRONGPASS invalid username-password pair or user is disabled."));
   }
 
   private static int protocol(Bytes word) {

@@ -10,7 +10,11 @@ import java.util.Optional;
  * transaction commits, though the connection knows nothing of it.
  */
 public sealed interface SessionRequest extends Reply.Deferred {
-  record Hello(Optional<Integer> protocol, Optional<String> name) implements SessionRequest {}
+  record Hello(Optional<Integer> protocol, Optional<String> name, Optional<User> user)
+      implements SessionRequest {}
+
+  /** The password has been checked. */
+  record LogIn(User user) implements SessionRequest {}
 
   record Set(Label label, String text) implements SessionRequest {}
 
@@ -21,6 +25,12 @@ public sealed interface SessionRequest extends Reply.Deferred {
     ID,
     NAME,
     DESCRIPTION
+  }
+
+  /** Only an operator may change the cluster. */
+  enum User {
+    DEFAULT,
+    OPERATOR
   }
 
   /** What a client may say about itself. */

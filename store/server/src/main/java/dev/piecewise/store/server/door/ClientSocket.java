@@ -49,6 +49,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
 
+  private static final Reply NOT_AN_OPERATOR =
+      new Reply.Problem("NOPERM only an operator may change the cluster: send AUTH operator TOKEN");
+
   /** What all of a node's sockets share. */
   record Shared(
       CommandTable commands,
@@ -63,6 +66,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       ThreadLocal.withInitial(RefusalBudget::new);
 
   private final Channel channel;
+  private final Session session;
   private final Shared shared;
   private final Consumer<Line.Input> connection;
   private final RequestReader reader = new RequestReader();
@@ -86,6 +90,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       Consumer<Line.Input> connection) {
     this.limit = new UnansweredLimit(mostUnanswered);
     this.channel = channel;
+    this.session = session;
     this.shared = shared;
     this.connection = connection;
     this.writer = new ReplyWriter(session);
@@ -209,17 +214,23 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     Parsed request = backlog.socketsTurn();
     if (request instanceof Parsed.Goodbye(Reply reply)) {
       answerItself(reply);
-    } else if (request instanceof Parsed.Admin(List<Bytes> arguments)) {
+    } else if (request instanceof Parsed.Admin question) {
       answeringItself = true;
-      var _ =
-          CompletableFuture.completedFuture(arguments)
-              .thenCompose(shared.admin())
-              .handle(ClientSocket::adminReply)
-              .thenAcceptAsync(this::answerItself, channel.eventLoop());
+      var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
     } else if (inputEnded && backlog.isEmpty()) {
       answeringItself = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
+  }
+
+  /** Every earlier request has been answered, so any AUTH among them has taken effect. */
+  private CompletableFuture<Reply> ask(Parsed.Admin question) {
+    if (question.needsOperator() && !session.isOperator()) {
+      return CompletableFuture.completedFuture(NOT_AN_OPERATOR);
+    }
+    return CompletableFuture.completedFuture(question.arguments())
+        .thenCompose(shared.admin())
+        .handle(ClientSocket::adminReply);
   }
 
   private static Reply adminReply(Bytes answer, Throwable failure) {

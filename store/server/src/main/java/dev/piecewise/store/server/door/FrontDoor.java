@@ -53,7 +53,11 @@ public final class FrontDoor implements AutoCloseable {
     this.coordinators = List.copyOf(coordinators);
     this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
     var table =
-        new CommandTable(settings.allowFlush(), settings.retention(), InstantSource.system());
+        new CommandTable(
+            settings.allowFlush(),
+            settings.retention(),
+            InstantSource.system(),
+            settings.isOperatorToken());
     this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()
@@ -133,7 +137,7 @@ public final class FrontDoor implements AutoCloseable {
   private void overflow(Channel client) {
     if (overflowing.tryAcquire()) {
       client.closeFuture().addListener(_ -> overflowing.release());
-      client.pipeline().addLast(new OverflowConnection(shared.admin()));
+      client.pipeline().addLast(new OverflowConnection(shared));
     } else {
       OverflowConnection.refuse(client);
     }

@@ -3,6 +3,9 @@ package dev.piecewise.store.server.door;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.Parsed;
+import dev.piecewise.store.server.command.SessionRequest;
 import dev.piecewise.store.server.resp.Request;
 import dev.piecewise.store.server.resp.RequestReader;
 import io.netty.buffer.ByteBuf;
@@ -13,23 +16,28 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
  * A connection beyond the node's limit. If its first packet is a {@code PIECEWISE} command, that is
- * answered, so that {@code status} does not take a full node for a dead one. Anything else gets the
- * error that Redis gives. Either way the connection is then closed.
+ * answered, so that {@code status} does not take a full node for a dead one. An operator may log in
+ * first. Anything else gets the error that Redis gives. Either way the connection is then closed.
  */
 final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final String REFUSAL = "-ERR max number of clients reached\r\n";
   private static final long WAIT_MILLIS = 100;
+  private static final long OPERATOR_WAIT_MILLIS = 3_000;
+  private static final Parsed OPERATOR_LOGS_IN =
+      new Call.Local(new SessionRequest.LogIn(SessionRequest.User.OPERATOR));
 
-  private final Function<List<Bytes>, CompletableFuture<Bytes>> admin;
+  private final ClientSocket.Shared shared;
+  private Future<?> silence;
+  private boolean operator;
   private boolean decided;
 
-  OverflowConnection(Function<List<Bytes>, CompletableFuture<Bytes>> admin) {
-    this.admin = admin;
+  OverflowConnection(ClientSocket.Shared shared) {
+    this.shared = shared;
   }
 
   static void refuse(Channel client) {
@@ -38,14 +46,29 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Runnable silence = () -> decide(context.channel(), null);
-    var _ = context.executor().schedule(silence, WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    await(context.channel(), WAIT_MILLIS);
+  }
+
+  private void await(Channel client, long millis) {
+    silence =
+        client.eventLoop().schedule(() -> decide(client, null), millis, TimeUnit.MILLISECONDS);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-    if (!decided) {
-      decide(context.channel(), new RequestReader().next(bytes));
+    while (!decided && bytes.isReadable()) {
+      Parsed request =
+          new RequestReader().next(bytes) instanceof Request.Words(List<Bytes> words)
+              ? shared.commands().parse(words)
+              : null;
+      if (!operator && OPERATOR_LOGS_IN.equals(request)) {
+        operator = true;
+        silence.cancel(false);
+        await(context.channel(), OPERATOR_WAIT_MILLIS);
+        var _ = context.writeAndFlush(Unpooled.copiedBuffer("+OK\r\n", US_ASCII));
+      } else {
+        decide(context.channel(), request);
+      }
     }
   }
 
@@ -55,17 +78,15 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** The request is null if no whole one has come. */
-  private void decide(Channel client, Request request) {
+  private void decide(Channel client, Parsed request) {
     if (decided) {
       return;
     }
     decided = true;
-    if (request instanceof Request.Words(List<Bytes> words)
-        && words.size() > 1
-        && words.getFirst().utf8().equalsIgnoreCase("PIECEWISE")) {
+    if (request instanceof Parsed.Admin question && (operator || !question.needsOperator())) {
       var _ =
-          CompletableFuture.completedFuture(words.subList(1, words.size()))
-              .thenCompose(admin)
+          CompletableFuture.completedFuture(question.arguments())
+              .thenCompose(shared.admin())
               .whenComplete((answer, _) -> answer(client, answer));
     } else {
       refuse(client);

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.door;
 
 import dev.piecewise.store.server.command.SessionRequest;
 import dev.piecewise.store.server.command.SessionRequest.Label;
+import dev.piecewise.store.server.command.SessionRequest.User;
 import dev.piecewise.store.server.resp.Reply;
 import dev.piecewise.store.server.resp.ReplyWriter;
 import java.util.EnumMap;
@@ -22,11 +23,16 @@ final class Session implements ReplyWriter.Dialogue {
   private final Clients clients;
   private final Map<Label, String> labels = new EnumMap<>(Label.class);
   private int protocol = 2;
+  private User user = User.DEFAULT;
 
   Session(long id, String address, Clients clients) {
     this.id = id;
     this.address = address;
     this.clients = clients;
+  }
+
+  boolean isOperator() {
+    return user == User.OPERATOR;
   }
 
   @Override
@@ -37,10 +43,18 @@ final class Session implements ReplyWriter.Dialogue {
   @Override
   public Reply resolve(Reply.Deferred deferred) {
     return switch ((SessionRequest) deferred) {
-      case SessionRequest.Hello(Optional<Integer> version, Optional<String> name) -> {
+      case SessionRequest.Hello(
+              Optional<Integer> version,
+              Optional<String> name,
+              Optional<User> who) -> {
+        user = who.orElse(user);
         protocol = version.orElse(protocol);
         name.ifPresent(text -> labels.put(Label.NAME, text));
         yield greeting();
+      }
+      case SessionRequest.LogIn(User who) -> {
+        user = who;
+        yield Reply.OK;
       }
       case SessionRequest.Set(Label label, String text) -> {
         labels.put(label, text);
@@ -72,11 +86,12 @@ final class Session implements ReplyWriter.Dialogue {
 
   private Reply description() {
     return new Reply.Text(
-        "id=%d addr=%s name=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n"
+        "id=%d addr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n"
             .formatted(
                 id,
                 address,
                 label(Label.NAME),
+                isOperator() ? "operator" : "default",
                 protocol,
                 label(Label.LIBRARY_NAME),
                 label(Label.LIBRARY_VERSION)));

@@ -1,13 +1,20 @@
 package dev.piecewise.store.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.InetSocketAddress;
 
 /** A host and a port, written {@code HOST:PORT}. */
 public record Address(String host, int port) {
+  /** The limit of DNS. Every topology carries every address. */
+  private static final int MAX_HOST_BYTES = 255;
+
   public Address {
     ClusterConfig.require(host != null, "an address is written HOST:PORT");
+    ClusterConfig.require(
+        host.getBytes(UTF_8).length <= MAX_HOST_BYTES, "a host's name has at most 255 bytes");
     if (host.isBlank() || port < 1 || port > 65_535) {
       throw new IllegalArgumentException(host + ":" + port + " is not a valid HOST:PORT");
     }

@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
 
 /**
  * Answers {@code PIECEWISE CONFIG}, {@code NODE}, {@code CHART} and {@code CHANGE}, in JSON. The
- * first three only look. Their work is done on a thread of its own, since reading {@code /proc}
- * would block an event loop.
+ * first three only look, and the front door lets only an operator ask for anything else. Their work
+ * is done on a thread of its own, since reading {@code /proc} would block an event loop.
  */
 final class Admin implements AutoCloseable {
   private static final int MOST_WAITING = 64;

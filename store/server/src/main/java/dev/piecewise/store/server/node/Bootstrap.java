@@ -10,6 +10,7 @@ import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.net.Inquiry;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.server.node.Affiliation.Bound;
 import dev.piecewise.store.server.node.Affiliation.Unbound;
@@ -48,11 +49,13 @@ public final class Bootstrap {
   private final ClusterConfig config;
   private final int id;
   private final Path folder;
+  private final Secret secret;
   private final BootstrapRules rules;
   private Duration pause = FIRST_PAUSE;
   private Optional<Bound> unconfirmed = Optional.empty();
 
-  public Bootstrap(ClusterConfig config, int id, Path folder) {
+  public Bootstrap(ClusterConfig config, int id, Path folder, Secret secret) {
+    this.secret = secret;
     this.config = config;
     this.id = id;
     this.folder = folder.toAbsolutePath().normalize();
@@ -167,7 +170,7 @@ public final class Bootstrap {
     Address peer = config.node(id).peer();
     try {
       return new Inquiry.Responder(
-          peer.resolve(), new Inquiry.Answer(id, config.layout() + own.suffix(), ""));
+          secret, peer.resolve(), new Inquiry.Answer(id, config.layout() + own.suffix(), ""));
     } catch (IOException failure) {
       throw StoreNode.cannotListen("peers", peer, failure);
     }
@@ -183,7 +186,7 @@ public final class Bootstrap {
       Thread.startVirtualThread(
           () -> {
             try {
-              Inquiry.ask(home, config.node(node).peer().resolve())
+              Inquiry.ask(secret, home, node, config.node(node).peer().resolve())
                   .filter(answer -> answer.node() == node)
                   .flatMap(answer -> Affiliation.parse(config, answer.cluster(), answer.details()))
                   .ifPresent(affiliation -> answers.put(node, affiliation));

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.record.Recorder;
 import dev.piecewise.runtime.record.Scope;
 import dev.piecewise.store.contracts.log.Log;
@@ -90,7 +91,8 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
         return settings;
       }
       if (!Files.exists(own.resolve("scope"))) {
-        Files.writeString(Files.createDirectories(own).resolve(CONFIG), Json.write(config));
+        Folders.create(own);
+        Files.writeString(own.resolve(CONFIG), Json.write(config));
       }
     } catch (IOException failure) {
       throw new StartRefused("Cannot record in " + own + ": " + failure + ".", failure);

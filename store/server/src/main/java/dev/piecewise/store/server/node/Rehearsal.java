@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.net.Secret;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -82,9 +83,10 @@ final class Rehearsal {
     try {
       Folders.erase(scratch);
       ClusterConfig config = scratchCluster();
+      Secret secret = Secret.draw();
       for (int id = 0; id < NODES; id++) {
         StoreNode.found(config, id, scratch.resolve("" + id), Optional.empty());
-        nodes.add(StoreNode.start(config, id, scratch.resolve("" + id), _ -> {}));
+        nodes.add(StoreNode.start(config, id, scratch.resolve("" + id), secret, _ -> {}));
       }
       play(config.node(0).client(), endNanos);
     } finally {

@@ -5,10 +5,12 @@ import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.Host;
@@ -109,7 +111,7 @@ public final class StoreNode implements AutoCloseable {
    * fails. A {@link Keeper} knows what to do then.
    */
   public static StoreNode start(
-      ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
+      ClusterConfig config, int id, Path folder, Secret secret, Consumer<Throwable> onFailure) {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
     }
@@ -120,9 +122,9 @@ public final class StoreNode implements AutoCloseable {
             config,
             id,
             folder,
-            it -> recording.applyTo(it, config, id, folder).onFailure(onFailure));
+            it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));
     try {
-      started.serve();
+      started.serve(new OperatorToken(secret));
       return started;
     } catch (StartRefused refusal) {
       started.close();
@@ -130,7 +132,7 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  private void serve() {
+  private void serve(OperatorToken token) {
     node.start(wiring.machines());
     // Its replicas catch up meanwhile.
     Rehearsal.holdIfDue(folder);
@@ -138,7 +140,11 @@ public final class StoreNode implements AutoCloseable {
     admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
-            address.resolve(), config.tuning().allowFlush(), config.retention(), admin::answer);
+            address.resolve(),
+            config.tuning().allowFlush(),
+            config.retention(),
+            token::matches,
+            admin::answer);
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {
@@ -181,7 +187,16 @@ public final class StoreNode implements AutoCloseable {
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
         .details(Bootstrap.noncesIn(folder))
-        .local(Set.of(Log.REPLICA, Log.CLIENT, Table.REPLICA, Table.CLIENT, Store.COORDINATOR))
+        .local(
+            Set.of(
+                Log.REPLICA,
+                Log.CLIENT,
+                Log.OWNER,
+                Table.REPLICA,
+                Table.CLIENT,
+                Tenancy.TENANT,
+                Tenancy.LANDLORD,
+                Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))

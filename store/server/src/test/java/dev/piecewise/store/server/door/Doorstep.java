@@ -55,6 +55,7 @@ final class Doorstep implements AutoCloseable {
                 ANY_PORT,
                 false,
                 Duration.ofHours(1),
+                Bytes.of("token")::equals,
                 Doorstep::admin,
                 maxClients,
                 clientMemoryBytes));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.door.Doorstep.Client;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,8 +60,26 @@ class FrontDoorTest {
 
   @Test
   void adminRepliesKeepTheirPlace() throws IOException {
-    assertThat(client.send("INCR a\r\nPIECEWISE x\r\nPIECEWISE x y\r\nINCR a\r\n").lines(5))
-        .containsExactly(":1", "$1", "x", "-ERR one at a time", ":2");
+    assertThat(client.send("INCR a\r\nPIECEWISE node\r\nPIECEWISE node y\r\nINCR a\r\n").lines(5))
+        .containsExactly(":1", "$4", "node", "-ERR one at a time", ":2");
+  }
+
+  @Test
+  void onlyAnOperatorMayAskForMoreThanALook() throws IOException {
+    for (String attempt :
+        List.of("PING", "AUTH operator toke", "AUTH default token", "HELLO 2 AUTH operator x")) {
+      assertThat(client.send(attempt + "\r\nPIECEWISE CHANGE\r\n").lines(2).getLast())
+          .startsWith("-NOPERM");
+    }
+    client.send("MULTI\r\nAUTH operator token\r\nDISCARD\r\n").lines(3);
+    assertThat(client.send("PIECEWISE RECOVER\r\nAUTH operator token\r\nPIECEWISE x\r\n").lines(4))
+        .satisfies(lines -> assertThat(lines.getFirst()).startsWith("-NOPERM"))
+        .endsWith("+OK", "$1", "x");
+
+    assertThat(doorstep.connect().send("PIECEWISE x\r\n").lines(1).getFirst())
+        .startsWith("-NOPERM");
+    var greeter = doorstep.connect().send("HELLO 2 AUTH operator token\r\nPIECEWISE x\r\nQUIT\r\n");
+    assertThat(greeter.in().lines()).endsWith("$1", "x", "+OK");
   }
 
   @Test
@@ -165,8 +184,14 @@ class FrontDoorTest {
     for (int count = 1; count < MAX_CLIENTS; count++) {
       doorstep.connect().send("PING\r\n").lines(1);
     }
-    assertThat(doorstep.connect().send("PIECEWISE x\r\nINCR a\r\n").lines(3))
-        .containsExactly("$1", "x", null);
+    assertThat(doorstep.connect().send("PIECEWISE node\r\nINCR a\r\n").lines(3))
+        .containsExactly("$4", "node", null);
+    assertThat(doorstep.connect().send("AUTH operator token\r\nPIECEWISE x\r\n").lines(4))
+        .containsExactly("+OK", "$1", "x", null);
+    for (String attempt : List.of("PIECEWISE x\r\n", "AUTH operator x\r\nPIECEWISE x\r\n")) {
+      assertThat(doorstep.connect().send(attempt).lines(2))
+          .containsExactly("-ERR max number of clients reached", null);
+    }
     assertThat(doorstep.connect().send("INCR a\r\n").lines(2))
         .containsExactly("-ERR max number of clients reached", null);
   }

@@ -1,0 +1,32 @@
+package dev.piecewise.cli.cluster;
+
+import dev.piecewise.audit.wire.Client;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.OperatorToken;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Client connections that may change the cluster. */
+public final class Operators {
+  private Operators() {}
+
+  /** Connects and logs in. Ends the verb if the node has another secret. */
+  public static Client connect(Address node, Secret secret, Duration silence) throws IOException {
+    var client = new Client(node.resolve(), silence);
+    try {
+      Reply reply = client.call("AUTH", "operator", new OperatorToken(secret).text());
+      if (reply instanceof Reply.Failure(String text) && text.startsWith("WRONGPASS")) {
+        throw new Exit(Exit.BAD_INPUT, "the node at " + node + " has another secret.");
+      } else if (!reply.equals(new Reply.Status("OK"))) {
+        throw new IOException("the node at " + node + " answered " + reply);
+      }
+      return client;
+    } catch (IOException | RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+# B5: anybody could end the cluster, or read its data
+
+**How it showed.** `PIECEWISE CHANGE 1 LOST 0 1 2`, from any data client, removed healthy nodes for good. A stranger who knew only a peer address was told the cluster's
+identity, was accepted with it, and erased a shard with one message to each node, or poisoned its log. Under the usual umask every local user could read the data folders.
+
+**Cause.** Nothing was authenticated. The only thing that a peer had to know was given to whoever asked.
+
+**Fix.** A cluster has one [secret](../docs/running.md#the-secret).
+
+- Every peer connection, an inquiry's too, begins with `Handshake`: two challenges and two proofs. A proof is an HMAC of both challenges, the prover's side and the
+  listener's id. So it cannot be replayed, reflected, or passed on by someone who has taken a dead node's port. The listener signs nothing for a stranger.
+- The front door refuses every `PIECEWISE` command before `AUTH operator TOKEN`, apart from a list of three that only look. So a new command is closed unless someone
+  opens it. A node that is full applies the same rule to the one request that it still takes.
+- The interfaces of tenants, landlords and log owners are local, and a host's name has at most 255 bytes.
+- Folders are made with mode 0700, and the secret, the description and the logs with 0600. A folder that already holds something keeps its mode, since it may be `/tmp`; what is made in it is private.
+
+**Tests.** `HandshakeTest` forges a proof in four ways, as dialler and as listener, against a node and against one that is not founded yet. `FrontDoorTest` and `SecretTest` cover
+`AUTH`, the verbs and the permissions, and `AbsurdPeerTest` the local interfaces. The fuzz target `handshakes` is new.
+`LinkTest`, `HostilePeersTest`, `AbsurdPeerTest` and the target `frames` now play a peer that has the secret, so that they reach what they reached before.
+Two cases of `FrontDoorTest` ask `PIECEWISE node` in place of `PIECEWISE x`.
+
+**Cost.** The peer format is now 3, and a connection takes four round trips in place of two. A dial is given up after about a second, so peers that are more than
+250 ms apart need a longer `--suspect-after`. Messages cost what they did. `node`, and changes by `--connect`, need a secret file.
+
+**What it does not stop.** Frames after the handshake are neither signed nor encrypted, and the operator's token is constant. Whoever can read or alter traffic, or listens at
+a dead node's client address while an operator gives an order, can still do harm. A peer that has the secret is believed.
+
+**Rejected.** Checking source addresses: any local user can bind 127.0.1.x. Signing the socket addresses in a proof: it would break every address translation between peers.
