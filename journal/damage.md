@@ -6,6 +6,8 @@ machine's disk is intact, empty or older. A disk with a hole in it is none of th
 
 ## What to give up
 
+This choice was wrong, and has been replaced: [damage now costs one replica](bug-01-damage-costs-one-replica.md).
+
 | Option | Why not |
 |---|---|
 | Fetch just the bad block or entry from a peer | A new protocol, and a fourth kind of disk for every check. A block mixes all of a node's shards, and its bad bytes may be the ones that say whose it is |
@@ -59,4 +61,4 @@ commit. Started from states where it lags, it finds the planted bug in about 7,0
 - Damage to the very last block of a busy log still looks like a torn write. That is an older disk, which is safe, except in a cluster of one.
 - A disk that hangs, and never fails, is only [reported](status.md). To the protocols its node is slow.
 - An unreadable sector counts as a failing disk, not as damage: a passing fault on two nodes must not cost two logs.
-- Nothing salvages rows from a store that was set aside.
+- Nothing salvages the rows of a damaged replica itself.

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,8 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's folder: its lock, whose it is, and the stores that its bindings need.
  *
- * <p>A store that is damaged anywhere is set aside whole, and only while no machine runs. So all
- * that machines ever see of damage is a crash, and then an empty disk.
+ * <p>A machine's disk that is damaged anywhere is set aside whole, and only at a start. So all that
+ * machines ever see of damage is a crash, and then an empty disk.
  */
 final class DataFolder implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
@@ -45,7 +46,12 @@ final class DataFolder implements AutoCloseable {
     DiskStore open(Path store) throws IOException;
   }
 
+  private interface Salvager {
+    void salvage(Path store, String reason) throws IOException;
+  }
+
   private final Path folder;
+  private final Remains remains;
   private final boolean replicated;
   private final Health health;
   private final Ownership ownership;
@@ -58,6 +64,7 @@ final class DataFolder implements AutoCloseable {
 
   DataFolder(NodeSettings settings, List<Binding> bindings, Codec codec, Health health) {
     folder = settings.folder;
+    remains = new Remains(folder);
     replicated = settings.replicated;
     this.health = health;
     ownership = new Ownership(folder, Ownership.ownerOf(settings.id, settings.cluster));
@@ -68,14 +75,21 @@ final class DataFolder implements AutoCloseable {
           Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
       List<Storage> needed = bindings.stream().map(Binding::storage).toList();
       if (needed.contains(Storage.SHARED_LOG)) {
+        remains.resume(folder.resolve(LOG));
         stores.put(
             Storage.SHARED_LOG,
-            open(LOG, store -> new SharedLog(store, settings.sharedLog(), codec, health::fail)));
+            open(
+                LOG,
+                store -> new SharedLog(store, settings.sharedLog(), codec, health::fail),
+                (store, reason) -> remains.salvageLog(store, settings.sharedLog(), reason)));
       }
       if (needed.contains(Storage.ROCKS_DB)) {
         stores.put(
             Storage.ROCKS_DB,
-            open(TABLE, store -> new RocksStore(store, settings.rocksDb(), codec, health::fail)));
+            open(
+                TABLE,
+                store -> new RocksStore(store, settings.rocksDb(), codec, health::fail),
+                (store, reason) -> remains.salvageTable(store, settings.rocksDb(), reason)));
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -87,20 +101,26 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  private DiskStore open(String name, Opener opener) throws IOException {
-    try {
-      return opener.open(folder.resolve(name));
-    } catch (DamagedDisk damage) {
-      if (!replicated) {
-        throw damage;
+  private DiskStore open(String name, Opener opener, Salvager salvager) throws IOException {
+    Path store = folder.resolve(name);
+    Optional<String> reason = replicated ? remains.takeReport(store) : Optional.empty();
+    if (reason.isEmpty()) {
+      try {
+        return opener.open(store);
+      } catch (DamagedDisk damage) {
+        if (!replicated) {
+          throw damage;
+        }
+        reason = Optional.of(damage.getMessage());
       }
-      setAside(damage);
-      return opener.open(folder.resolve(name));
     }
-  }
-
-  private void setAside(DamagedDisk damage) throws IOException {
-    new Remains(folder).add(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
+    try {
+      salvager.salvage(store, reason.get());
+      return opener.open(store);
+    } catch (DamagedDisk unattributed) {
+      remains.add(store, unattributed.getMessage());
+      return opener.open(store);
+    }
   }
 
   private String irreparable(DamagedDisk damage) {
@@ -222,10 +242,10 @@ final class DataFolder implements AutoCloseable {
     }
     try {
       if (replicated && health.diskFault() instanceof DamagedDisk damage) {
-        setAside(damage);
+        remains.report(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
       }
     } catch (IOException e) {
-      log.warn("Cannot set damage aside, so the next start must find it again: {}.", e.toString());
+      log.warn("Cannot note the damage, so the next start must find it again: {}.", e.toString());
     }
     try {
       if (lock != null) {

@@ -111,8 +111,8 @@ public final class NodeSettings {
   }
 
   /**
-   * Whether other nodes have copies of all that this one stores. If so, a damaged store is set
-   * aside, and its machines start on empty disks. If not, it is left alone and the start refused.
+   * Whether other nodes have copies of all that this one stores. If so, a damaged disk is set
+   * aside, and its machine starts on an empty one. If not, it is left alone and the start refused.
    */
   public NodeSettings replicated(boolean elsewhere) {
     replicated = elsewhere;
@@ -130,11 +130,12 @@ public final class NodeSettings {
   }
 
   SharedLog.Settings sharedLog() {
-    return new SharedLog.Settings(LOG_SEGMENT_BYTES, syncDelay);
+    return new SharedLog.Settings(LOG_SEGMENT_BYTES, syncDelay, Ownership.ownerOf(id, cluster));
   }
 
   RocksStore.Settings rocksDb() {
-    return new RocksStore.Settings(tableCacheBytes, MEMTABLE_BYTES, flushPause);
+    return new RocksStore.Settings(
+        tableCacheBytes, MEMTABLE_BYTES, flushPause, Ownership.ownerOf(id, cluster));
   }
 
   private static int positive(int threads) {

@@ -1,18 +1,23 @@
 package dev.piecewise.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
-import dev.piecewise.runtime.Remains;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,8 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DamageTest {
   private static final int SHARDS = 4;
 
-  /** In the header of a log's first block, or among a table's rows or a manifest's records. */
-  private static final int TELLING_BYTE = 4096 + 9;
+  /** In the first write of a log's segment, or among a table's rows or a manifest's records. */
+  private static final int TELLING_BYTE = 4096 + 30;
 
   @TempDir Path dir;
 
@@ -36,6 +41,9 @@ class DamageTest {
 
       cluster.kill(0);
       flipAll(cluster.data(0), "");
+      // With no header and no manifest, nothing of either store can be salvaged.
+      wipeAll(cluster.data(0).resolve("log"), ".*\\.log");
+      wipeAll(cluster.data(0).resolve("table"), "MANIFEST-.*");
       cluster.start(0);
       awaitRepair(cluster, 0, "log", "table");
 
@@ -97,10 +105,12 @@ class DamageTest {
       try (var client = cluster.connect(0)) {
         cluster.await("two serve", status -> status.count(Health.DEGRADED) == 1);
         assertThat(client.call("SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
+        // Damage to the very last block would pass for a torn write.
+        assertThat(client.call("SET", "later", "yes")).isEqualTo(new Reply.Status("OK"));
       }
       cluster.killAll();
       for (int node : List.of(0, 1)) {
-        flipAll(cluster.data(node), ".log");
+        flipText(cluster.data(node).resolve("log"), "precious");
         cluster.start(node);
       }
       cluster.start(2);
@@ -114,11 +124,41 @@ class DamageTest {
       cluster.kill(0);
       Folders.erase(cluster.data(0).resolve("log"));
       Files.move(cluster.data(0).resolve("log.damaged-1"), cluster.data(0).resolve("log"));
-      flipAll(cluster.data(0), ".log");
+      flipText(cluster.data(0).resolve("log"), "qrecious");
       cluster.start(0);
       cluster.awaitHealthy();
       try (var client = cluster.connect(2)) {
         assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
+      }
+    }
+  }
+
+  /** No shard has more than one damaged replica, and every node has damage in both stores. */
+  @Test
+  void damageToDifferentShardsOnEveryNodeLosesNothing() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 3, "--save-every", "1")) {
+      // These keys are in shards 0, 1 and 2. Their values are random, so that nothing packs them.
+      List<String> keys = List.of("b", "c", "a");
+      var random = new Random(1);
+      List<String> values =
+          keys.stream().map(_ -> new BigInteger(200, random).toString(36)).toList();
+      for (int node = 0; node < 3; node++) {
+        save(cluster, node, keys.get(node), values.get(node));
+      }
+      cluster.killAll();
+      for (int node = 0; node < 3; node++) {
+        flipText(cluster.data(node).resolve("table"), values.get(node));
+        flipText(cluster.data(node).resolve("log"), values.get(node));
+        cluster.start(node);
+      }
+      for (int node = 0; node < 3; node++) {
+        awaitRepair(cluster, node, "table");
+      }
+      try (var client = cluster.connect(0)) {
+        for (int shard = 0; shard < keys.size(); shard++) {
+          assertThat(client.call("GET", keys.get(shard)))
+              .isEqualTo(new Reply.Bulk(values.get(shard)));
+        }
       }
     }
   }
@@ -144,13 +184,28 @@ class DamageTest {
     }
   }
 
+  /** Saves come in turn, so the first file is in use once a second value has reached a file. */
+  private static void save(TestCluster cluster, int node, String key, String value)
+      throws Exception {
+    Path table = cluster.data(node).resolve("table");
+    String later = new StringBuilder(value).reverse().toString();
+    try (var client = cluster.connect(node)) {
+      assertThat(client.call("SET", key, value)).isEqualTo(new Reply.Status("OK"));
+      cluster.await("it is saved", _ -> !placesOf(table, value).isEmpty());
+      assertThat(client.call("SET", "{" + key + "}", later)).isEqualTo(new Reply.Status("OK"));
+      cluster.await("the next is saved", _ -> !placesOf(table, later).isEmpty());
+    }
+  }
+
   private void awaitRepair(TestCluster cluster, int node, String... stores) throws IOException {
     for (String store : stores) {
-      String news = store + ".damaged-1 is deleted";
+      String news = store + ".damaged-1 is kept";
       cluster.await(news, _ -> logOf(node).contains(news));
     }
     cluster.awaitHealthy();
-    assertThat(new Remains(cluster.data(node)).list()).isEmpty();
+    for (String store : stores) {
+      assertThat(cluster.data(node).resolve(store + ".damaged-1")).isNotEmptyDirectory();
+    }
   }
 
   private String logOf(int node) {
@@ -174,9 +229,46 @@ class DamageTest {
     }
   }
 
+  private static void wipeAll(Path store, String names) throws IOException {
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path path :
+          files.filter(each -> each.getFileName().toString().matches(names)).toList()) {
+        Files.writeString(path, "?".repeat(64 << 10));
+      }
+    }
+  }
+
+  /** Flips a bit of the text's first letter, once in each file that has it. */
+  private static void flipText(Path store, String text) throws IOException {
+    Map<Path, Integer> places = placesOf(store, text);
+    assertThat(places).as("files with %s", text).isNotEmpty();
+    for (var place : places.entrySet()) {
+      flip(place.getKey(), place.getValue());
+    }
+  }
+
+  private static Map<Path, Integer> placesOf(Path store, String text) {
+    var places = new HashMap<Path, Integer>();
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path path : files.toList()) {
+        places.put(path, Files.readString(path, ISO_8859_1).indexOf(text));
+      }
+    } catch (NoSuchFileException _) {
+      return placesOf(store, text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    places.values().removeIf(place -> place < 0);
+    return places;
+  }
+
   private static void flip(Path path) throws IOException {
+    long length = path.toFile().length();
+    flip(path, length > TELLING_BYTE ? TELLING_BYTE : length / 3);
+  }
+
+  private static void flip(Path path, long position) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-      long position = file.length() > TELLING_BYTE ? TELLING_BYTE : file.length() / 3;
       file.seek(position);
       int flipped = file.read() ^ 1;
       file.seek(position);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -21,6 +22,9 @@ public final class SegmentsTarget implements Target {
   private static final int MOST_BLOCKS = 6;
   private static final Bytes END = Bytes.wrap(new byte[] {-1, -1});
 
+  private static final SharedLog.Settings SETTINGS =
+      new SharedLog.Settings(1 << 20, Duration.ZERO, "fuzz");
+
   @Override
   public void run(byte[] input) throws IOException {
     Path folder = Scratch.folder();
@@ -28,13 +32,14 @@ public final class SegmentsTarget implements Target {
     write(folder, pieces.stream().skip(1).limit(MOST_BLOCKS).toList());
     damage(folder, ByteBuffer.wrap(pieces.getFirst()));
     var indexes = new HashMap<String, LogIndex>();
-    var segments = new Segments(folder, 1 << 20);
+    var segments = new Segments(folder, SETTINGS);
     try {
       try {
         segments.recover(
             (block, bytes) ->
                 Edits.replay(block, bytes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)));
       } catch (DamagedDisk _) {
+        salvage(folder);
         return;
       }
       // What a start accepts, neither a read nor the scrub may take for damage.
@@ -47,15 +52,31 @@ public final class SegmentsTarget implements Target {
     }
   }
 
+  /** What is salvaged, a start must accept. */
+  private static void salvage(Path folder) throws IOException {
+    Path copy = folder.resolve("salvaged");
+    try {
+      LogSalvage.copy(folder, copy, SETTINGS);
+    } catch (DamagedDisk _) {
+      return;
+    }
+    var segments = new Segments(copy, SETTINGS);
+    try {
+      segments.recover((block, bytes) -> Edits.replay(block, bytes, LogIndex::new));
+    } finally {
+      segments.close();
+    }
+  }
+
   private static void write(Path folder, List<byte[]> payloads) throws IOException {
-    var segments = new Segments(folder, 1 << 20);
+    var segments = new Segments(folder, SETTINGS);
     segments.extend();
     for (int at = 0; at < payloads.size(); at++) {
       if (at == 2) {
         segments.extend();
       }
       var block = new Block(new byte[Segment.PAGE_BYTES]);
-      block.append(payloads.get(at), payloads.get(at).length);
+      block.append(payloads.get(at), 0, payloads.get(at).length);
       block.writeTo(segments.newest(), 0);
     }
     segments.close();

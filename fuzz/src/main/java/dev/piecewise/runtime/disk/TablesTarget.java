@@ -24,14 +24,14 @@ public final class TablesTarget implements Target {
     try {
       RocksFiles.verifyBeforeOpening(folder);
     } catch (DamagedDisk _) {
-      // Reported.
+      RocksFiles.mend(folder);
     }
   }
 
   @Override
   public List<byte[]> seeds() throws IOException {
     Path folder = Scratch.folder();
-    var settings = new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO);
+    var settings = new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO, "fuzz");
     try (var store = new RocksStore(folder, settings, Codec.of(List.of(), List.of()), _ -> {})) {
       store.disk("owner", _ -> {}).put(Bytes.EMPTY, "value");
     }

@@ -32,7 +32,7 @@ final class Block {
   }
 
   /** Returns where the bytes went. */
-  synchronized int append(byte[] bytes, int count) {
+  synchronized int append(byte[] bytes, int from, int count) {
     if (count > MAX_BYTES - length) {
       throw new IllegalStateException("the disk has stopped taking the shared log's writes");
     }
@@ -40,7 +40,7 @@ final class Block {
       int doubled = (int) Math.min(MAX_BYTES, 2L * (length + count));
       buffer = Arrays.copyOf(buffer, Segment.padded(doubled));
     }
-    System.arraycopy(bytes, 0, buffer, length, count);
+    System.arraycopy(bytes, from, buffer, length, count);
     length += count;
     return length - count;
   }
@@ -53,7 +53,6 @@ final class Block {
   byte[] writeTo(Segment target, long oldestNeeded) throws IOException {
     long start = target.end();
     byte[] written = buffer;
-    Arrays.fill(written, length, Segment.padded(length), (byte) 0);
     target.append(written, length, oldestNeeded);
     synchronized (this) {
       position = start;

@@ -1,6 +1,6 @@
 package dev.piecewise.runtime.disk;
 
-/** Something that was synced is missing or has changed. That store's files must not be used. */
+/** Something that was synced is missing or has changed. That store must be salvaged first. */
 public final class DamagedDisk extends RuntimeException {
   private final boolean inTable;
 

@@ -3,8 +3,11 @@ package dev.piecewise.runtime.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.machine.Bytes;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -60,10 +63,40 @@ final class Edits {
     apply(bytes.flip().position(ownerBytes), place.block(), place.offset(), index, null);
   }
 
-  /** Applies a whole block, whose checksum holds. */
+  void appendTo(Block block) {
+    block.append(bytes.array(), 0, bytes.position());
+  }
+
+  /** Divides a block's payload where each write begins. It leaves judging the parts to a replay. */
+  static List<Label.Write> writesIn(byte[] block, int from, int to) {
+    var writes = new ArrayList<Label.Write>();
+    ByteBuffer parts = ByteBuffer.wrap(block, from, to - from);
+    while (parts.hasRemaining()) {
+      int start = parts.position();
+      String owner = "";
+      try {
+        parts.get();
+        int name = skipString(parts);
+        owner = new String(block, name, parts.position() - name, UTF_8);
+        skipString(parts);
+        while (parts.hasRemaining() && block[parts.position()] != OWNER) {
+          parts.get();
+          skipString(parts);
+          skipString(parts);
+        }
+      } catch (IllegalArgumentException | BufferUnderflowException _) {
+        parts.position(to);
+      }
+      int end = parts.position();
+      writes.add(new Label.Write(owner, end - start, Segment.checksum(block, start, end)));
+    }
+    return writes;
+  }
+
+  /** Applies whole writes, whose checksum holds. They are a view of their block's array. */
   static void replay(Block block, ByteBuffer stored, Function<String, LogIndex> indexes) {
     try {
-      apply(stored.position(Segment.BLOCK_HEADER_BYTES), block, 0, null, indexes);
+      apply(stored, block, 0, null, indexes);
     } catch (RuntimeException e) {
       throw new DamagedDisk("a block of the log passes its checksum but makes no sense", e);
     }

@@ -23,19 +23,41 @@ final class Families implements AutoCloseable {
   private static final String DEFAULT = new String(RocksDB.DEFAULT_COLUMN_FAMILY, UTF_8);
 
   /** The format's version is the name of an empty family, which the manifest's checksums cover. */
-  private static final String FORMAT = "table format 1";
+  private static final String FORMAT = "table format 2";
+
+  /** Whose the database is, in the same way. */
+  private static final String CLAIM = "claimed by ";
 
   final RocksDB database;
   final RocksOptions options;
 
   private final Map<String, ColumnFamilyHandle> byOwner = new ConcurrentHashMap<>();
 
-  Families(Path folder, RocksOptions options) throws RocksDBException, IOException {
+  /** Closes the options if it fails. */
+  static Families open(Path folder, RocksOptions options, String claim) throws IOException {
+    try {
+      return new Families(folder, options, claim);
+    } catch (RocksDBException e) {
+      options.close();
+      throw RocksStore.failure(e);
+    } catch (IOException e) {
+      options.close();
+      throw e;
+    }
+  }
+
+  private Families(Path folder, RocksOptions options, String claim)
+      throws RocksDBException, IOException {
     this.options = options;
     List<String> names = namesIn(folder);
     if (names.size() > 1 && !names.contains(FORMAT)) {
       throw new IOException(
           folder + " is not in " + FORMAT + ", the only one that this version reads");
+    }
+    for (String name : names) {
+      if (name.startsWith(CLAIM)) {
+        Claims.require(folder, name.substring(CLAIM.length()), claim);
+      }
     }
     var handles = new ArrayList<ColumnFamilyHandle>();
     database =
@@ -49,6 +71,7 @@ final class Families implements AutoCloseable {
     }
     try {
       findOrMake(FORMAT);
+      findOrMake(CLAIM + claim);
     } catch (RocksDBException e) {
       database.close();
       throw e;

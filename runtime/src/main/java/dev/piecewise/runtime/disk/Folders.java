@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.disk;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -37,6 +38,13 @@ public final class Folders {
           Files.delete(path);
         }
       }
+    }
+  }
+
+  /** The bytes in a folder's files. */
+  public static long size(Path folder) throws IOException {
+    try (var paths = Files.walk(folder)) {
+      return paths.map(Path::toFile).filter(File::isFile).mapToLong(File::length).sum();
     }
   }
 

@@ -67,11 +67,13 @@ final class GroupCommit {
     this.oldestNeeded = segments.oldest().sequence();
   }
 
-  /** Adds bytes that a crash keeps whole or not at all, and only with all that came before. */
+  /**
+   * Adds bytes that a crash keeps whole or not at all, and only with their owner's earlier ones.
+   */
   Place append(byte[] bytes, int length) {
     lock.lock();
     try {
-      var place = new Place(open, open.append(bytes, length));
+      var place = new Place(open, open.append(bytes, 0, length));
       writes++;
       if (open.payloadBytes() >= EAGER_BYTES) {
         congested = open.payloadBytes() >= CONGESTED_BYTES;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Where one machine's rows are in the shared log. Its machine and the cleaner both hold its monitor
@@ -100,11 +101,19 @@ final class LogIndex {
     return liveBytes;
   }
 
+  List<Row> rows() {
+    return rowsWhere((_, _) -> true);
+  }
+
   synchronized List<Row> rowsIn(Segment segment) {
+    return rowsWhere((leaf, row) -> leaf.isIn(row, segment));
+  }
+
+  private List<Row> rowsWhere(BiPredicate<Leaf, Integer> isWanted) {
     var rows = new ArrayList<Row>();
     for (Leaf leaf : leaves.values()) {
       for (int row = 0; row < leaf.size(); row++) {
-        if (leaf.isIn(row, segment)) {
+        if (isWanted.test(leaf, row)) {
           rows.add(new Row(leaf.key(row), leaf.location(row)));
         }
       }

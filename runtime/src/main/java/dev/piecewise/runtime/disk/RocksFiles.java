@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,8 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.function.BooleanSupplier;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -48,29 +50,78 @@ final class RocksFiles {
   static void verify(RocksDB database, Path folder, Scrubber.Reader reader) throws IOException {
     verifyManifest(folder, reader);
     for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
-      verifyTable(
-          Path.of(table.path(), table.fileName()),
-          ByteBuffer.wrap(table.fileChecksum()).getInt(),
-          reader,
-          () ->
-              database.getLiveFilesMetaData().stream()
-                  .anyMatch(each -> each.fileName().equals(table.fileName())));
+      if (!isWhole(table, reader)
+          && database.getLiveFilesMetaData().stream()
+              .anyMatch(each -> each.fileName().equals(table.fileName()))) {
+        throw DamagedDisk.inTable(pathOf(table) + " is missing or has changed", null);
+      }
     }
   }
 
-  private static void verifyTable(
-      Path file, int checksum, Scrubber.Reader reader, BooleanSupplier isStillLive)
-      throws IOException {
-    try (var bytes = new CheckedInputStream(reader.open(file), new CRC32C())) {
+  static Path pathOf(LiveFileMetaData table) {
+    return Path.of(table.path(), table.fileName());
+  }
+
+  static boolean isWhole(LiveFileMetaData table, Scrubber.Reader reader) throws IOException {
+    try (var bytes = new CheckedInputStream(reader.open(pathOf(table)), new CRC32C())) {
       bytes.transferTo(OutputStream.nullOutputStream());
-      if ((int) bytes.getChecksum().getValue() != checksum && isStillLive.getAsBoolean()) {
-        throw DamagedDisk.inTable(file + " has changed", null);
+      return (int) bytes.getChecksum().getValue() == ByteBuffer.wrap(table.fileChecksum()).getInt();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Mends what it can of the two files that all machines share. {@code CURRENT} can only have named
+   * the sole manifest, and a record's checksum tells which one of its bits has flipped.
+   */
+  static void mend(Path folder) throws IOException {
+    List<Path> manifests;
+    try (Stream<Path> files = Files.list(folder)) {
+      manifests =
+          files.filter(file -> file.getFileName().toString().matches("MANIFEST-\\d+")).toList();
+    }
+    if (manifests.size() == 1) {
+      String line = manifests.getFirst().getFileName() + "\n";
+      replace(folder.resolve("CURRENT"), line.getBytes(ISO_8859_1));
+    }
+    for (Path manifest : manifests) {
+      byte[] bytes = Files.readAllBytes(manifest);
+      boolean mended = false;
+      for (int at = 0; at < bytes.length; at += MANIFEST_BLOCK_BYTES) {
+        byte[] block =
+            Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + MANIFEST_BLOCK_BYTES));
+        while (mendOneBit(block)) {
+          System.arraycopy(block, 0, bytes, at, block.length);
+          mended = true;
+        }
       }
-    } catch (NoSuchFileException e) {
-      if (isStillLive.getAsBoolean()) {
-        throw DamagedDisk.inTable(file + " is missing", e);
+      if (mended) {
+        replace(manifest, bytes);
       }
     }
+  }
+
+  /** Returns false if no record is bad, or if no single bit makes the first bad one good. */
+  private static boolean mendOneBit(byte[] block) {
+    int start = firstBadRecord(block);
+    int end = start < 0 ? start : Math.min(block.length, endOfRecord(block, start));
+    for (int bit = start * Byte.SIZE; bit < end * Byte.SIZE; bit++) {
+      byte mask = (byte) (1 << (bit % Byte.SIZE));
+      block[bit / Byte.SIZE] ^= mask;
+      if (isGoodRecord(block, start)) {
+        return true;
+      }
+      block[bit / Byte.SIZE] ^= mask;
+    }
+    return false;
+  }
+
+  private static void replace(Path file, byte[] bytes) throws IOException {
+    Path draft = file.resolveSibling("mended");
+    Folders.force(Files.write(draft, bytes));
+    Files.move(draft, file, ATOMIC_MOVE);
+    Folders.force(file.getParent());
   }
 
   private static void verifyManifest(Path folder, Scrubber.Reader reader) throws IOException {
@@ -79,7 +130,7 @@ final class RocksFiles {
       byte[] block;
       do {
         block = bytes.readNBytes(MANIFEST_BLOCK_BYTES);
-        if (!isWhole(block)) {
+        if (firstBadRecord(block) >= 0) {
           throw DamagedDisk.inTable(manifest + " has changed", null);
         }
       } while (block.length == MANIFEST_BLOCK_BYTES);
@@ -90,7 +141,7 @@ final class RocksFiles {
     }
   }
 
-  private static Path currentManifest(Path folder, Scrubber.Reader reader) throws IOException {
+  static Path currentManifest(Path folder, Scrubber.Reader reader) throws IOException {
     Path file = folder.resolve("CURRENT");
     try (InputStream bytes = reader.open(file)) {
       String line = new String(bytes.readNBytes(LONGEST_CURRENT_BYTES), ISO_8859_1);
@@ -103,25 +154,43 @@ final class RocksFiles {
     }
   }
 
-  /** Whether a block of the manifest holds only good records, of which the last may be cut off. */
-  static boolean isWhole(byte[] block) {
-    ByteBuffer records = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
-    int start = 0;
-    while (start + RECORD_HEADER_BYTES <= block.length) {
-      int stored = records.getInt(start);
-      int kindAt = start + RECORD_HEADER_BYTES - 1;
-      int end = kindAt + 1 + Short.toUnsignedInt(records.getShort(start + Integer.BYTES));
-      if (end > block.length) {
-        return block.length < MANIFEST_BLOCK_BYTES && !hasPrefixWith(stored, block, kindAt);
+  /** Where it begins in a block of the manifest, or -1. The last record may be cut off. */
+  private static int firstBadRecord(byte[] block) {
+    for (int start = 0;
+        start + RECORD_HEADER_BYTES <= block.length;
+        start = endOfRecord(block, start)) {
+      if (!isGoodRecord(block, start)) {
+        boolean cutOff =
+            endOfRecord(block, start) > block.length
+                && block.length < MANIFEST_BLOCK_BYTES
+                && !hasPrefixWith(checksumOfRecord(block, start), block, kindAt(start));
+        return cutOff ? -1 : start;
       }
-      // Space that a power cut left unwritten reads as zeros.
-      boolean blank = stored == 0 && end == kindAt + 1 && block[kindAt] == 0;
-      if (!blank && masked(Segment.checksum(block, kindAt, end)) != stored) {
-        return false;
-      }
-      start = end;
     }
-    return true;
+    return -1;
+  }
+
+  private static boolean isGoodRecord(byte[] block, int start) {
+    int stored = checksumOfRecord(block, start);
+    int end = endOfRecord(block, start);
+    // Space that a power cut left unwritten reads as zeros.
+    boolean blank = stored == 0 && end == start + RECORD_HEADER_BYTES && block[kindAt(start)] == 0;
+    return blank
+        || (end <= block.length && masked(Segment.checksum(block, kindAt(start), end)) == stored);
+  }
+
+  private static int checksumOfRecord(byte[] block, int start) {
+    return ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getInt(start);
+  }
+
+  private static int kindAt(int start) {
+    return start + RECORD_HEADER_BYTES - 1;
+  }
+
+  private static int endOfRecord(byte[] block, int start) {
+    short length =
+        ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getShort(start + Integer.BYTES);
+    return start + RECORD_HEADER_BYTES + Short.toUnsignedInt(length);
   }
 
   /** A record that seems cut off is all there, under a damaged length, if its checksum fits. */

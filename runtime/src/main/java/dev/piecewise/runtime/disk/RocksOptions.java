@@ -83,6 +83,13 @@ final class RocksOptions implements AutoCloseable {
             .setKeepLogFileNum(4);
   }
 
+  /** Lets a database open although some of its files are bad, and keeps it from merging them. */
+  RocksOptions forSalvage() {
+    database.setParanoidChecks(false);
+    families.forEach(family -> family.setDisableAutoCompactions(true));
+    return this;
+  }
+
   ColumnFamilyOptions familyOf(String owner) {
     return families.get(Math.floorMod(owner.hashCode(), families.size()));
   }

@@ -37,8 +37,9 @@ public final class RocksStore implements DiskStore {
    * @param cacheBytes for data, indexes and filters together
    * @param memtableBytes for all the machines; their write-back tables take twice that of heap
    * @param flushPause the least time between flushes, which keeps their files from being tiny
+   * @param claim whose it is; a database with another claim is refused
    */
-  public record Settings(long cacheBytes, long memtableBytes, Duration flushPause) {}
+  public record Settings(long cacheBytes, long memtableBytes, Duration flushPause, String claim) {}
 
   /** A busy node flushes less often, since every small file costs each later read and merge. */
   private static final int REST_PER_FLUSH = 50;
@@ -81,15 +82,7 @@ public final class RocksStore implements DiskStore {
     RocksFiles.verifyBeforeOpening(folder);
     loadLibrary(folder.toAbsolutePath());
     options = new RocksOptions(settings);
-    try {
-      families = new Families(folder, options);
-    } catch (RocksDBException e) {
-      options.close();
-      throw failure(e);
-    } catch (IOException e) {
-      options.close();
-      throw e;
-    }
+    families = Families.open(folder, options, settings.claim());
     database = families.database;
     spiller = new Spiller(memtableBytes, onFailure);
     reclaimer = new Reclaimer(database, onFailure);

@@ -113,7 +113,8 @@ public final class RowSorter {
     Path sorted = folder.resolve(bin + ".sorted");
     try (var file = FileChannel.open(unsorted(bin));
         var arena = Arena.ofConfined();
-        var tuning = new RocksOptions(new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO));
+        var tuning =
+            new RocksOptions(new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO, ""));
         var options = new Options(tuning.database, tuning.familyOf(""));
         var environment = new EnvOptions();
         var writer = new SstFileWriter(environment, options)) {

@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,7 +11,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,30 +26,43 @@ import java.util.zip.CRC32C;
  * cannot harm an earlier one. Its stamp mixes its position with the segment's random salt, so
  * neither what a reused file held before nor a client's bytes can pass for a block.
  *
+ * <p>The header is there twice, and a block ends with a {@link Label}.
+ *
  * <pre>
  * header: checksum(4) version(4) sequence(8) salt(8) end of the previous segment(8)
- * block:  stamp(8) checksum(4) payload length(4) oldest segment needed(8) payload, padding
+ *         claim length(4) claim, checksum of the whole header(4)
+ * block:  stamp(8) checksum(4) payload length(4) oldest segment needed(8) block length(4)
+ *         payload, padding, label
  * </pre>
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a whole array.
 final class Segment {
   static final int PAGE_BYTES = 4096;
-  static final int BLOCK_HEADER_BYTES = 24;
+  static final int BLOCK_HEADER_BYTES = 28;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = 32;
+  private static final int SECOND_HEADER_AT = PAGE_BYTES / 2;
   private static final int CHECKSUM_AT = 8;
   private static final int LENGTH_AT = 12;
   private static final int OLDEST_AT = 16;
+  private static final int SIZE_AT = 24;
   private static final SecureRandom salts = new SecureRandom();
 
-  /** A block that was read back whole. Its bytes include its header. */
-  record Stored(long oldestNeeded, ByteBuffer bytes) {}
+  /**
+   * What could be read of a block.
+   *
+   * @param intact views of an array that begins with the block; each holds whole writes
+   * @param lost the owners that have a damaged write in it, of whom nothing is among the intact
+   */
+  record Stored(
+      long start, long end, long oldestNeeded, List<ByteBuffer> intact, Set<String> lost) {}
 
   private final FileChannel file;
   private final long sequence;
   private final long salt;
   private final long previousEnd;
+  private final String claim;
 
   /** Where the next block goes. */
   private volatile long end = PAGE_BYTES;
@@ -51,19 +70,26 @@ final class Segment {
   /** Where the last block that was read back begins. */
   private long lastRead = PAGE_BYTES;
 
-  private Segment(FileChannel file, long sequence, long salt, long previousEnd) {
+  /** Of the last block that was appended, for the label of the next. */
+  private long lastStart;
+
+  private Set<String> lastOwners = Set.of();
+
+  private Segment(FileChannel file, long sequence, long salt, long previousEnd, String claim) {
     this.file = file;
     this.sequence = sequence;
     this.salt = salt;
     this.previousEnd = previousEnd;
+    this.claim = claim;
   }
 
   /** Makes a new or used file into an empty segment, durably. */
-  static Segment format(Path path, long sequence, long previousEnd) throws IOException {
+  static Segment format(Path path, long sequence, long previousEnd, String claim)
+      throws IOException {
     FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
-    var segment = new Segment(file, sequence, salts.nextLong(), previousEnd);
+    var segment = new Segment(file, sequence, salts.nextLong(), previousEnd, claim);
     try {
-      segment.write(segment.header(), 0);
+      segment.write(ByteBuffer.wrap(segment.headerPage()), 0);
       segment.force();
     } catch (IOException e) {
       file.close();
@@ -72,31 +98,64 @@ final class Segment {
     return segment;
   }
 
-  private ByteBuffer header() {
-    ByteBuffer header = ByteBuffer.allocate(PAGE_BYTES).position(Integer.BYTES);
+  private byte[] headerPage() {
+    byte[] page = new byte[PAGE_BYTES];
+    byte[] claimBytes = claim.getBytes(UTF_8);
+    ByteBuffer header = ByteBuffer.wrap(page, 0, SECOND_HEADER_AT).position(Integer.BYTES);
     header.putInt(FORMAT_VERSION).putLong(sequence).putLong(salt).putLong(previousEnd);
-    return header.putInt(0, checksum(header.array(), Integer.BYTES, HEADER_BYTES)).clear();
+    header.putInt(0, checksum(page, Integer.BYTES, HEADER_BYTES));
+    header.putInt(claimBytes.length).put(claimBytes);
+    header.putInt(checksum(page, Integer.BYTES, header.position()));
+    System.arraycopy(page, 0, page, SECOND_HEADER_AT, SECOND_HEADER_AT);
+    return page;
   }
 
+  /** One good copy of the header is enough. */
   static Segment open(Path path) throws IOException {
     FileChannel file = FileChannel.open(path, READ, WRITE);
-    ByteBuffer header = read(file, 0, HEADER_BYTES);
+    try {
+      for (int at : new int[] {0, SECOND_HEADER_AT}) {
+        Segment segment = parse(path, file, read(file, at, SECOND_HEADER_AT));
+        if (segment != null) {
+          return segment;
+        }
+      }
+      throw new DamagedDisk(path + " has a damaged header");
+    } catch (IOException | DamagedDisk e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private static Segment parse(Path path, FileChannel file, ByteBuffer header) throws IOException {
     if (header == null
         || header.getInt() != checksum(header.array(), Integer.BYTES, HEADER_BYTES)) {
-      file.close();
-      throw new DamagedDisk(path + " has a damaged header");
+      return null;
     }
     int version = header.getInt();
     if (version != FORMAT_VERSION) {
-      file.close();
       throw new IOException(
-          path
-              + " is in log format "
-              + version
-              + ", and this version reads only "
-              + FORMAT_VERSION);
+          "%s is in log format %d, and this version reads only %d"
+              .formatted(path, version, FORMAT_VERSION));
     }
-    return new Segment(file, header.getLong(), header.getLong(), header.getLong());
+    int from = HEADER_BYTES + Integer.BYTES;
+    int length = header.getInt(HEADER_BYTES);
+    if (length < 0
+        || length > header.limit() - from - Integer.BYTES
+        || header.getInt(from + length) != checksum(header.array(), Integer.BYTES, from + length)) {
+      return null;
+    }
+    String claim = new String(header.array(), from, length, UTF_8);
+    return new Segment(file, header.getLong(), header.getLong(), header.getLong(), claim);
+  }
+
+  boolean hasBothHeaders() throws IOException {
+    ByteBuffer page = read(file, 0, PAGE_BYTES);
+    return page != null && Arrays.equals(page.array(), headerPage());
+  }
+
+  String claim() {
+    return claim;
   }
 
   long sequence() {
@@ -111,24 +170,110 @@ final class Segment {
     return end;
   }
 
-  /** Reads the block at {@link #end} and moves past it. Null if no whole block is there. */
-  Stored readNext() throws IOException {
-    long start = end;
-    ByteBuffer header = read(file, start, BLOCK_HEADER_BYTES);
+  /** The block at {@link #end}. Null if no whole block is there. */
+  Stored readWhole() throws IOException {
+    byte[] block = wholeBlockAt(end);
+    return block == null ? null : withWholePayload(block);
+  }
+
+  private byte[] wholeBlockAt(long start) throws IOException {
+    int size = sizeOf(read(file, start, BLOCK_HEADER_BYTES), start);
+    if (size == 0 || size > file.size() - start) {
+      return null;
+    }
+    byte[] block = read(start, size).array();
+    return isWhole(block, start) ? block : null;
+  }
+
+  /** The length that a block's header gives, or 0 if it cannot be the header of a block there. */
+  private int sizeOf(ByteBuffer header, long start) {
     if (header == null || header.getLong(0) != stampAt(start)) {
-      return null;
+      return 0;
     }
-    long length = (long) BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT);
-    if (length < BLOCK_HEADER_BYTES || length > Math.min(Block.MAX_BYTES, file.size() - start)) {
-      return null;
+    int size = header.getInt(SIZE_AT);
+    int payload = header.getInt(LENGTH_AT);
+    return size % PAGE_BYTES == 0 && payload >= 0 && (long) BLOCK_HEADER_BYTES + payload < size
+        ? size
+        : 0;
+  }
+
+  private boolean isWhole(byte[] block, long start) {
+    return hasWholePayload(block) && Label.isWholeIn(block, stampAt(start));
+  }
+
+  private static boolean hasWholePayload(byte[] block) {
+    ByteBuffer header = ByteBuffer.wrap(block);
+    return header.getInt(CHECKSUM_AT)
+        == checksum(block, LENGTH_AT, BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT));
+  }
+
+  private Stored withWholePayload(byte[] block) {
+    ByteBuffer header = ByteBuffer.wrap(block);
+    return new Stored(
+        end,
+        end + header.getInt(SIZE_AT),
+        header.getLong(OLDEST_AT),
+        List.of(ByteBuffer.wrap(block, BLOCK_HEADER_BYTES, header.getInt(LENGTH_AT))),
+        Set.of());
+  }
+
+  /**
+   * What is left of the block at {@link #end}, which is not whole: by its header, or else by its
+   * label, or else by the label of the next block. Null if none of them can say.
+   */
+  Stored readDamaged() throws IOException {
+    long fileSize = file.size();
+    ByteBuffer header = read(file, end, BLOCK_HEADER_BYTES);
+    if (sizeOf(header, end) > 0) {
+      int length = BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT);
+      byte[] block = length <= fileSize - end ? read(end, length).array() : null;
+      if (block != null && hasWholePayload(block)) {
+        return withWholePayload(block);
+      }
     }
-    ByteBuffer block = read(start, (int) length);
-    if (block.getInt(CHECKSUM_AT) != checksum(block.array(), LENGTH_AT, (int) length)) {
-      return null;
+    for (long page = end + PAGE_BYTES; page <= fileSize; page += PAGE_BYTES) {
+      if (read(page - Long.BYTES, Long.BYTES).getLong() == ~stampAt(end)) {
+        byte[] block = read(end, Math.toIntExact(page - end)).array();
+        Label label = Label.in(block, stampAt(end));
+        if (label != null) {
+          return byLabel(block, label);
+        }
+      }
+      byte[] next = wholeBlockAt(page);
+      if (next != null) {
+        Label label = Label.in(next, stampAt(page));
+        return label.previousStart() == end
+            ? new Stored(end, page, 0, List.of(), label.previousOwners())
+            : null;
+      }
     }
-    lastRead = start;
-    end = start + padded((int) length);
-    return new Stored(block.getLong(OLDEST_AT), block);
+    return null;
+  }
+
+  private Stored byLabel(byte[] block, Label label) {
+    var lost = new HashSet<String>();
+    int at = BLOCK_HEADER_BYTES;
+    for (Label.Write write : label.writes()) {
+      if (checksum(block, at, at + write.length()) != write.checksum()) {
+        lost.add(write.owner());
+      }
+      at += write.length();
+    }
+    var intact = new ArrayList<ByteBuffer>();
+    at = BLOCK_HEADER_BYTES;
+    for (Label.Write write : label.writes()) {
+      if (!lost.contains(write.owner())) {
+        intact.add(ByteBuffer.wrap(block, at, write.length()));
+      }
+      at += write.length();
+    }
+    return new Stored(end, end + block.length, label.oldestNeeded(), intact, lost);
+  }
+
+  /** Moves {@link #end} past the block that was read there. */
+  void pass(Stored block) {
+    lastRead = block.start();
+    end = block.end();
   }
 
   /**
@@ -142,29 +287,21 @@ final class Segment {
 
   /** Whether a stream of this file has its header, and whole blocks up to a past {@link #end}. */
   boolean isWholeIn(InputStream bytes, long limit) throws IOException {
-    byte[] page = new byte[PAGE_BYTES];
-    if (bytes.readNBytes(page, 0, PAGE_BYTES) < HEADER_BYTES
-        || !Arrays.equals(page, 0, HEADER_BYTES, header().array(), 0, HEADER_BYTES)) {
+    if (!Arrays.equals(bytes.readNBytes(PAGE_BYTES), headerPage())) {
       return false;
     }
-    ByteBuffer header = ByteBuffer.wrap(page);
-    for (long position = PAGE_BYTES; position < limit; position += PAGE_BYTES) {
-      bytes.readNBytes(page, 0, PAGE_BYTES);
-      int expected = header.getInt(CHECKSUM_AT);
-      long left = (long) BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT);
-      if (header.getLong(0) != stampAt(position)
-          || left < BLOCK_HEADER_BYTES
-          || left > limit - position) {
+    for (long position = PAGE_BYTES; position < limit; ) {
+      byte[] header = Arrays.copyOf(bytes.readNBytes(BLOCK_HEADER_BYTES), BLOCK_HEADER_BYTES);
+      int size = sizeOf(ByteBuffer.wrap(header), position);
+      if (size == 0 || size > limit - position) {
         return false;
       }
-      var checksum = new CRC32C();
-      checksum.update(page, LENGTH_AT, (int) Math.min(left, PAGE_BYTES) - LENGTH_AT);
-      for (left -= PAGE_BYTES; left > 0; left -= PAGE_BYTES, position += PAGE_BYTES) {
-        checksum.update(page, 0, (int) Math.min(left, bytes.readNBytes(page, 0, PAGE_BYTES)));
-      }
-      if ((int) checksum.getValue() != expected) {
+      byte[] block = Arrays.copyOf(header, size);
+      bytes.readNBytes(block, BLOCK_HEADER_BYTES, size - BLOCK_HEADER_BYTES);
+      if (!isWhole(block, position)) {
         return false;
       }
+      position += size;
     }
     return true;
   }
@@ -183,15 +320,22 @@ final class Segment {
     return false;
   }
 
-  /** Fills in the header of a block, whose array has room for padding, and writes it. */
-  void append(byte[] block, int length, long oldestNeeded) throws IOException {
+  /** Gives a block its header and label, and writes it. Only the array's payload is kept. */
+  void append(byte[] buffer, int length, long oldestNeeded) throws IOException {
     long start = end;
-    ByteBuffer bytes = ByteBuffer.wrap(block, 0, padded(length));
-    bytes.putLong(0, stampAt(start));
+    List<Label.Write> writes = Edits.writesIn(buffer, BLOCK_HEADER_BYTES, length);
+    byte[] label = new Label(oldestNeeded, writes, lastStart, lastOwners).encode(stampAt(start));
+    int size = padded(length + label.length);
+    byte[] block = size <= buffer.length ? buffer : Arrays.copyOf(buffer, size);
+    Arrays.fill(block, length, size - label.length, (byte) 0);
+    ByteBuffer bytes = ByteBuffer.wrap(block, 0, size).put(size - label.length, label);
+    bytes.putLong(0, stampAt(start)).putInt(SIZE_AT, size);
     bytes.putInt(LENGTH_AT, length - BLOCK_HEADER_BYTES).putLong(OLDEST_AT, oldestNeeded);
     bytes.putInt(CHECKSUM_AT, checksum(block, LENGTH_AT, length));
     write(bytes, start);
-    end = start + padded(length);
+    end = start + size;
+    lastStart = start;
+    lastOwners = writes.stream().map(Label.Write::owner).collect(Collectors.toSet());
   }
 
   void force() throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * <p>A retired file is kept as a spare, because overwriting a file syncs faster than growing one.
  * It gets a segment's name only once its new header is durable.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a view of a whole array.
 final class Segments {
   private static final String LIVE = ".log";
   private static final String SPARE = ".spare";
@@ -31,61 +33,133 @@ final class Segments {
   private final ByteBuffer zeros = UncachedFile.newBuffer();
   private final Path folder;
   private final long segmentBytes;
+  private final String claim;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
   private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
 
-  Segments(Path folder, long segmentBytes) {
+  Segments(Path folder, SharedLog.Settings settings) {
     this.folder = folder;
-    this.segmentBytes = segmentBytes;
+    segmentBytes = settings.segmentBytes();
+    claim = settings.claim();
   }
 
   /**
    * Hands over every whole block in order, and then starts a new segment. That segment's header
    * says where the last one ended, which is how a torn tail is cut.
    *
+   * <p>A last block that seems torn may have been synced and then damaged. So the owners whose
+   * writes in it are all intact keep them, in the first block of the new segment.
+   *
    * @throws DamagedDisk if any block but the very last is missing or has changed
    */
   void recover(BiConsumer<Block, ByteBuffer> replay) throws IOException {
     Folders.create(folder);
     spares.addAll(filesEnding(SPARE));
-    long oldestNeeded = 0;
-    for (Path path : filesEnding(LIVE)) {
-      Segment previous = chain.peekLast();
-      Segment segment = Segment.open(path);
-      chain.add(segment);
-      if (!path.equals(pathOf(segment.sequence(), LIVE))
-          || (previous != null && segment.sequence() != previous.sequence() + 1)) {
-        throw new DamagedDisk("the log segment before " + path + " is missing");
+    openChain();
+    for (Segment segment : chain) {
+      if (!segment.hasBothHeaders()) {
+        throw new DamagedDisk(pathOf(segment.sequence(), LIVE) + " has a damaged header");
       }
-      if (previous != null && previous.end() != segment.previousEnd()) {
-        throw damageAtEndOf(previous);
-      }
-      oldestNeeded = Math.max(oldestNeeded, replay(segment, replay));
     }
+    List<ByteBuffer> carried = List.of();
     if (!chain.isEmpty()) {
-      if (oldest().sequence() > oldestNeeded) {
-        throw new DamagedDisk(pathOf(oldestNeeded, LIVE) + " is missing");
-      }
-      if (newest().hasLaterBlock()) {
-        throw damageAtEndOf(newest());
-      }
+      Segment.Stored torn =
+          replayChain(
+              replay,
+              (segment, _) -> {
+                throw damageAtEndOf(segment);
+              });
+      carried = torn == null ? List.of() : torn.intact();
       newest().secureLastBlock();
     }
-    extend();
+    var first = new Block(new byte[Segment.PAGE_BYTES]);
+    carried.forEach(writes -> first.append(writes.array(), writes.position(), writes.remaining()));
+    int length = first.payloadBytes();
+    byte[] bytes = first.read(0, Segment.BLOCK_HEADER_BYTES + length);
+    extend(length == 0 ? null : first);
+    replay.accept(first, ByteBuffer.wrap(bytes, Segment.BLOCK_HEADER_BYTES, length));
   }
 
-  private static long replay(Segment segment, BiConsumer<Block, ByteBuffer> replay)
-      throws IOException {
-    long oldestNeeded = 0;
-    while (true) {
-      long position = segment.end();
-      Segment.Stored stored = segment.readNext();
-      if (stored == null) {
-        return oldestNeeded;
+  /**
+   * Hands over every intact write in order, and collects the owners of the damaged ones. It writes
+   * nothing.
+   *
+   * @throws DamagedDisk if something is missing, and there is no telling whose it was
+   */
+  void salvage(BiConsumer<Block, ByteBuffer> replay, Set<String> lost) throws IOException {
+    openChain();
+    if (!chain.isEmpty()) {
+      Segment.Stored torn = replayChain(replay, (_, block) -> lost.addAll(block.lost()));
+      if (torn != null) {
+        replay(newest(), torn, replay);
       }
-      oldestNeeded = stored.oldestNeeded();
-      replay.accept(Block.storedAt(segment, position), stored.bytes());
     }
+  }
+
+  /** A stranger's log is refused even if it is damaged too. */
+  private void openChain() throws IOException {
+    DamagedDisk damage = null;
+    for (Path path : filesEnding(LIVE)) {
+      try {
+        Segment previous = chain.peekLast();
+        Segment segment = Segment.open(path);
+        chain.add(segment);
+        Claims.require(path, segment.claim(), claim);
+        if (!path.equals(pathOf(segment.sequence(), LIVE))
+            || (previous != null && segment.sequence() != previous.sequence() + 1)) {
+          throw new DamagedDisk("the log segment before " + path + " is missing");
+        }
+      } catch (DamagedDisk found) {
+        damage = damage == null ? found : damage;
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+  }
+
+  /** Returns what is left of a last block that may be torn, if anything, without replaying it. */
+  private Segment.Stored replayChain(
+      BiConsumer<Block, ByteBuffer> replay, BiConsumer<Segment, Segment.Stored> onDamage)
+      throws IOException {
+    List<Segment> segments = List.copyOf(chain);
+    long oldestNeeded = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      Segment next = index + 1 < segments.size() ? segments.get(index + 1) : null;
+      while (true) {
+        Segment.Stored block = segment.readWhole();
+        if (block == null) {
+          if (next != null && segment.end() == next.previousEnd()) {
+            break;
+          }
+          block = segment.readDamaged();
+          if (next == null && !segment.hasLaterBlock()) {
+            if (oldest().sequence() <= oldestNeeded) {
+              return block;
+            }
+            // Unless this block let a segment be retired, which proves that it was synced.
+            if (block == null || oldest().sequence() > block.oldestNeeded()) {
+              throw new DamagedDisk(pathOf(oldestNeeded, LIVE) + " is missing");
+            }
+          }
+          if (block == null) {
+            throw damageAtEndOf(segment);
+          }
+          onDamage.accept(segment, block);
+        }
+        oldestNeeded = Math.max(oldestNeeded, block.oldestNeeded());
+        replay(segment, block, replay);
+      }
+    }
+    throw new IllegalStateException("the log has no segment");
+  }
+
+  private static void replay(
+      Segment segment, Segment.Stored stored, BiConsumer<Block, ByteBuffer> replay) {
+    Block block = Block.storedAt(segment, stored.start());
+    stored.intact().forEach(writes -> replay.accept(block, writes));
+    segment.pass(stored);
   }
 
   private DamagedDisk damageAtEndOf(Segment segment) {
@@ -111,15 +185,24 @@ final class Segments {
   }
 
   /** Starts a new segment. The newest must be synced. */
-  synchronized void extend() throws IOException {
+  void extend() throws IOException {
+    extend(null);
+  }
+
+  /** The first block, if there is one, is durable before the segment has its name. */
+  private synchronized void extend(Block first) throws IOException {
     Segment previous = chain.peekLast();
     long sequence = previous == null ? 0 : previous.sequence() + 1;
     Path path = pathOf(sequence, SPARE);
     if (!spares.remove(path) && !spares.isEmpty() && !Files.isRegularFile(path)) {
       path = spares.remove();
     }
-    Segment segment = Segment.format(path, sequence, previous == null ? 0 : previous.end());
+    Segment segment = Segment.format(path, sequence, previous == null ? 0 : previous.end(), claim);
     try {
+      if (first != null) {
+        first.writeTo(segment, oldest().sequence());
+        segment.force();
+      }
       Files.move(path, pathOf(sequence, LIVE), ATOMIC_MOVE);
     } catch (IOException e) {
       segment.close();

@@ -22,8 +22,9 @@ public final class SharedLog implements DiskStore {
   /**
    * @param segmentBytes a file takes no more blocks once it is this large
    * @param syncDelay added to every sync, for benchmarks
+   * @param claim whose it is; a log with another claim is refused
    */
-  public record Settings(long segmentBytes, Duration syncDelay) {}
+  public record Settings(long segmentBytes, Duration syncDelay, String claim) {}
 
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
@@ -43,7 +44,7 @@ public final class SharedLog implements DiskStore {
       throws IOException {
     this.codec = codec;
     encoders = ThreadLocal.withInitial(codec::newEncoder);
-    segments = new Segments(folder, settings.segmentBytes());
+    segments = new Segments(folder, settings);
     try {
       segments.recover((block, bytes) -> Edits.replay(block, bytes, this::indexOf));
     } catch (IOException | RuntimeException e) {

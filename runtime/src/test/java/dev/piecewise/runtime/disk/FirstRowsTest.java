@@ -60,7 +60,7 @@ class FirstRowsTest {
 
     assertThatThrownBy(this::open)
         .isExactlyInstanceOf(IOException.class)
-        .hasMessageContaining("is not in table format 1");
+        .hasMessageContaining("is not in table format 2");
   }
 
   private DiskStore open() throws IOException {

@@ -125,10 +125,7 @@ class SharedLogTest {
 
   @Test
   void aBlockThatPassesItsChecksumIsStillParsedWithCare() {
-    byte[] valid = new byte[Segment.BLOCK_HEADER_BYTES + 22];
-    ByteBuffer.wrap(valid)
-        .position(Segment.BLOCK_HEADER_BYTES)
-        .put(new byte[] {1, 0, 0, 0, 1, 'o', 0, 0, 0, 0, 2, 0, 0, 0, 1, 'k', 0, 0, 0, 2, 7, 7});
+    byte[] valid = {1, 0, 0, 0, 1, 'o', 0, 0, 0, 0, 2, 0, 0, 0, 1, 'k', 0, 0, 0, 2, 7, 7};
     Edits.replay(Block.storedAt(null, 0), ByteBuffer.wrap(valid), LogIndex::new);
     var random = new Random(1);
     int reported = 0;

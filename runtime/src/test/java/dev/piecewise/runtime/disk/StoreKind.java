@@ -16,17 +16,16 @@ enum StoreKind {
 
   private static final Codec CODEC = Codec.of(List.of(), List.of());
 
+  static final SharedLog.Settings LOG =
+      new SharedLog.Settings(SEGMENT_BYTES, Duration.ZERO, "test");
+
+  static final RocksStore.Settings TABLE =
+      new RocksStore.Settings(1 << 20, 128 << 10, Duration.ofMillis(5), "test");
+
   DiskStore open(Path folder, Consumer<Throwable> onFailure) throws IOException {
     return switch (this) {
-      case SHARED_LOG ->
-          new SharedLog(
-              folder, new SharedLog.Settings(SEGMENT_BYTES, Duration.ZERO), CODEC, onFailure);
-      case ROCKS_DB ->
-          new RocksStore(
-              folder,
-              new RocksStore.Settings(1 << 20, 128 << 10, Duration.ofMillis(5)),
-              CODEC,
-              onFailure);
+      case SHARED_LOG -> new SharedLog(folder, LOG, CODEC, onFailure);
+      case ROCKS_DB -> new RocksStore(folder, TABLE, CODEC, onFailure);
     };
   }
 }

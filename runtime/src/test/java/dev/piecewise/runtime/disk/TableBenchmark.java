@@ -52,7 +52,8 @@ final class TableBenchmark {
     Path folder = Path.of(arguments[0]);
     int seconds = Integer.parseInt(arguments[2]);
     int haste = Integer.parseInt(arguments[3]);
-    var settings = new RocksStore.Settings(256 << 20, 128 << 20, Duration.ofMillis(1000 / haste));
+    var settings =
+        new RocksStore.Settings(256 << 20, 128 << 20, Duration.ofMillis(1000 / haste), "test");
     Codec codec = Codec.of(List.of(), List.of());
     try (var store = new RocksStore(folder, settings, codec, Throwable::printStackTrace)) {
       var benchmark = new TableBenchmark(store, arguments[1]);

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a node running through the faults of its disk. Each one ends the node's life, which to its
  * machines and its peers is a crash. The next life begins once the disk takes writes again, without
- * any store that was found damaged. So does a message that a handler chokes on, or one peer could
+ * any disk that was found damaged. So does a message that a handler chokes on, or one peer could
  * stop every node for good. Any other failure is a bug, and halts the process.
  */
 public final class Keeper {
@@ -36,6 +36,9 @@ public final class Keeper {
   private final Function<Consumer<Throwable>, StoreNode> starter;
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private StoreNode node;
+
+  /** Whether this life has told the operator of what was set aside. */
+  private boolean announced;
 
   /** Doubles with each short life, so that a flapping disk does not keep disturbing the shards. */
   private Duration pause = FIRST_PAUSE;
@@ -96,8 +99,9 @@ public final class Keeper {
     var remains = new Remains(folder);
     try {
       node.noteWork();
-      if (!remains.list().isEmpty() && node.hasRecovered()) {
-        remains.discard();
+      if (!announced && !remains.list().isEmpty() && node.hasRecovered()) {
+        remains.announce();
+        announced = true;
       }
     } catch (IOException _) {
       // The node will meet the same trouble, and the next look tries again.
@@ -109,6 +113,7 @@ public final class Keeper {
     CompletableFuture.runAsync(node::close, Thread.ofPlatform().daemon()::start)
         .get(STOP_LIMIT.toSeconds(), TimeUnit.SECONDS);
     node = null;
+    announced = false;
   }
 
   private void restart() throws InterruptedException {

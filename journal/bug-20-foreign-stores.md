@@ -1,0 +1,13 @@
+# A table from another cluster was served
+
+**How it showed.** One node got `table/` from another cluster's backup. When the lead returned to it, 299 of 350 keys had the other cluster's values, and all was `healthy`.
+
+**Cause.** Only the folder's `owner` files named the founding, and a store can be restored without them.
+
+**Fix.** Each segment's header holds the same claim as those files: the node's id and the cluster's identity. The table has it as the name of an empty column family, which can be read
+without opening the database. A store with another claim is refused before anything in it is written or salvaged. A founder's stores are made before the founding has an id, so they
+carry the identity without it until their first start; until then they hold only the founding rows.
+
+**Test.** `DataFolderTest.aStoreOfAnotherClusterIsRefusedAndLeftAsItIs`, for each store, failed before the fix. Both scripts that showed the bug pass.
+
+**Cost.** The change of formats that is described in [the fix for damage](bug-01-damage-costs-one-replica.md). A store of another node of the same cluster is refused too.
