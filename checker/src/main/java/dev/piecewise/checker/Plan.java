@@ -62,7 +62,7 @@ public record Plan(
    * @throws CompositionError if they would not
    */
   public String verify() {
-    return new Argument(this).verify();
+    return new Argument(this).verify().describe();
   }
 
   /** Verifies the plan and runs its checks. The claim holds if every result passed. */

@@ -42,14 +42,14 @@ class AgendaTest {
   }
 
   @Test
-  void anExhaustiveSearchThatIsCutShortIsASampleAndSaysWhatItDidNotReach() {
+  void anExhaustiveSearchThatIsCutShortIsASampleOnlyIfItReachedItsGoals() {
     Check small = ENDLESS.search(Search.exhaustive(Bounds.standard().mishaps(5)));
     List<Result> results =
-        run(OPTIONS.memoryBytes(4 << 20), AGES, ENDLESS.reachesMark("the moon"), small);
+        run(OPTIONS.memoryBytes(4 << 20), AGES, ENDLESS.reachesMark("the moon"), ENDLESS, small);
 
     assertThat(results)
         .extracting(Result::verdict)
-        .containsExactly(Verdict.SAMPLED, Verdict.EXHAUSTED);
+        .containsExactly(Verdict.INCONCLUSIVE, Verdict.SAMPLED, Verdict.EXHAUSTED);
     assertThat(results.getFirst().summary()).contains("ran out of memory", "yet to reach the moon");
   }
 

@@ -82,12 +82,8 @@ public final class Reexecution {
     } else if (missing.isEmpty()) {
       return result(samples ? Verdict.SAMPLED : Verdict.EXHAUSTED, covered, null, null);
     } else if (samples && allowance.isTimed()) {
-      boolean gotSomewhere = missing.size() < check.goals().size() + check.marks().size();
       return result(
-          gotSomewhere ? Verdict.SAMPLED : Verdict.INCONCLUSIVE,
-          covered + "; ran out of time before reaching " + names,
-          null,
-          null);
+          Verdict.INCONCLUSIVE, covered + "; ran out of time before reaching " + names, null, null);
     }
     return result(
         Verdict.VIOLATED, covered, Violation.unreached(missing, check.subject().name()), null);

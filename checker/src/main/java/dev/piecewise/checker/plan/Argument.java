@@ -4,7 +4,9 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
+import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.Lists;
 import dev.piecewise.machine.Interface;
@@ -15,9 +17,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,7 +45,8 @@ public final class Argument {
     exact = plan.anySize() == null;
   }
 
-  public String verify() {
+  /** Throws a {@link CompositionError} unless the checks add up to the claim. */
+  public Argument verify() {
     if (plan.whole().isEmpty() || plan.checks().isEmpty()) {
       throw refusal("it needs pieces and checks. Give it both, with about(...) and by(...)");
     }
@@ -65,7 +70,7 @@ public final class Argument {
     requireEveryPieceChecked();
     Agreement.requireSameFaults(plan);
     Agreement.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
-    return describe();
+    return this;
   }
 
   private List<Identity> partsOf(Piece piece) {
@@ -201,7 +206,33 @@ public final class Argument {
     }
   }
 
-  private String describe() {
+  /** The argument in words, before any check has run. */
+  public String describe() {
+    return describe(
+        check ->
+            line(
+                check,
+                check.search() instanceof Search.Exhaustive ? "to be exhausted" : "to be sampled"));
+  }
+
+  /** The argument in words, with what each check really did. */
+  public String describe(List<Result> results) {
+    Map<String, Result> byName =
+        results.stream().collect(Collectors.toMap(it -> it.check().name(), it -> it));
+    return describe(
+        check -> {
+          Result result = byName.get(check.name());
+          return line(check, result.verdict().name().toLowerCase(Locale.ROOT))
+              + (result.verdict() == Verdict.EXHAUSTED ? "" : "\n    " + result.summary());
+        });
+  }
+
+  private static String line(Check check, String how) {
+    return "  %s: %s; %s; %s"
+        .formatted(check.name(), how, check.faults(), check.describe(check.search().bounds()));
+  }
+
+  private String describe(Function<Check, String> lines) {
     var text = new StringJoiner("\n");
     text.add("Plan " + plan.name() + ": " + plan.claim());
     discharges.forEach(
@@ -222,18 +253,7 @@ public final class Argument {
     if (!exact) {
       text.add("  assumed: what holds at the sizes checked holds at others: " + plan.anySize());
     }
-    for (Check check : plan.checks()) {
-      String how = check.search() instanceof Search.Exhaustive ? "exhaustive" : "sampled";
-      text.add(
-          "  "
-              + check.name()
-              + ": "
-              + how
-              + "; "
-              + check.faults()
-              + "; "
-              + check.describe(check.search().bounds()));
-    }
+    plan.checks().forEach(check -> text.add(lines.apply(check)));
     if (plan.checks().stream().anyMatch(check -> !check.finishes().isEmpty())) {
       text.add("Progress does not compose: it is claimed of the checks, and not of the whole.");
     }

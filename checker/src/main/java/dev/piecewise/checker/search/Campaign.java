@@ -140,9 +140,10 @@ final class Campaign {
   /** Makes one run, and returns how many steps it took. */
   private int attempt(Supplier<World> start, Way way, Strategy strategy, int steps) {
     World world = null;
+    boolean counts = true;
     try {
       world = start.get();
-      walk(world, way, scheduler(strategy, steps), way.history().length() + steps);
+      counts = walk(world, way, scheduler(strategy, steps), way.history().length() + steps);
     } catch (GaveUp gaveUp) {
       if (gaveUp.steps != null) {
         throw gaveUp;
@@ -156,7 +157,7 @@ final class Campaign {
     }
     int taken = world == null ? 0 : world.history().length() - way.history().length();
     attempts++;
-    session.schedules.increment();
+    session.schedules.add(counts ? 1 : 0);
     session.steps.add(taken);
     return taken;
   }
@@ -171,7 +172,8 @@ final class Campaign {
     };
   }
 
-  private void walk(World world, Way way, Scheduler scheduler, int end) {
+  /** Returns false if the time ended the run. */
+  private boolean walk(World world, Way way, Scheduler scheduler, int end) {
     var steps = new RandomRun(world, scheduler, bounds, random);
     if (way.node() != Spell.NO_NODE) {
       steps.pickOn(way.node());
@@ -187,7 +189,7 @@ final class Campaign {
       if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
         session.allowance.takeTurn();
         if (session.allowance.isTimeUp()) {
-          return;
+          return false;
         }
       }
       session.coverage.visit(world);
@@ -199,7 +201,7 @@ final class Campaign {
       }
       if (owner.goal != null && owner.goal.holds(world)) {
         owner.reached(world.history());
-        return;
+        return true;
       }
     } while (world.history().length() < end && steps.step());
     world.requireInvariants();
@@ -208,6 +210,7 @@ final class Campaign {
     if (owner.goal == null && !session.check.finishes().isEmpty()) {
       shakeWhenSettled(world, scheduler);
     }
+    return true;
   }
 
   /**

@@ -47,7 +47,9 @@ public final class Checker {
   private final StringJoiner covered = new StringJoiner("; ");
 
   private String caveat = "";
-  private boolean hasScouted;
+
+  /** The goals that the scouts did not reach. Null until they have made all their runs. */
+  private List<String> missedByScouts;
 
   public Checker(Check check, Options options) {
     this(check, options, null, () -> {});
@@ -82,7 +84,7 @@ public final class Checker {
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
     } catch (GaveUp gaveUp) {
-      if (gaveUp.steps == null && hasScouted) {
+      if (gaveUp.isForWantOfResources() && missedByScouts != null) {
         return unfinished(gaveUp.getMessage());
       }
       summarize(gaveUp.getMessage());
@@ -135,6 +137,7 @@ public final class Checker {
     var deep = (Search.Deep) (staged == null ? check.search() : staged.then());
     boolean timed = session.allowance.isTimed();
     int startsUsed = 0;
+    long runs = 0;
     List<History> starts = List.of(History.EMPTY);
     for (int round = 0; round == 0 || (timed && !session.allowance.isTimeUp()); round++) {
       if (staged != null) {
@@ -150,6 +153,7 @@ public final class Checker {
         }
       }
       var search = new DeepSearch(session, deep, starts, null, 0);
+      long before = session.schedules.sum();
       if (timed) {
         long each = (long) FIRST_ROUND_RUNS << (round % ROUNDS_BEFORE_REPEATING);
         search.run(each * options.threads(), each);
@@ -162,6 +166,11 @@ public final class Checker {
           search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
         }
       }
+      runs += session.schedules.sum() - before;
+    }
+    // The runs that only looked for starts do not count.
+    if (runs == 0) {
+      throw new GaveUp(Allowance.OUT_OF_TIME);
     }
     if (staged != null) {
       covered.add("from " + startsUsed + " states where " + staged.goal().name());
@@ -186,22 +195,24 @@ public final class Checker {
     Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
     var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
     var search = new DeepSearch(session, scouts, starts, null, 0);
-    session.coverage.disregarding(() -> search.run(SCOUTS, SCOUTS));
-    hasScouted = true;
+    List<String> missed = session.coverage.disregarding(() -> search.run(SCOUTS, SCOUTS));
+    session.allowance.requireTime();
+    missedByScouts = missed;
   }
 
   /**
-   * An exhaustive search that was cut short is a sample, and says which bounds it did finish. Its
-   * goals guard only the claim to have exhausted them all.
+   * An exhaustive search that was cut short is a sample, and says which bounds it did finish. What
+   * the scouts reached counts for a sample.
    */
   private Result unfinished(String why) {
     covered.add(sampled());
     summarize("its exhaustive search " + why);
-    List<String> missing = session.coverage.missing();
+    List<String> missing =
+        session.coverage.missing().stream().filter(missedByScouts::contains).toList();
     if (!missing.isEmpty()) {
       covered.add("it had yet to reach " + String.join(", ", missing));
     }
-    return result(Verdict.SAMPLED, null, null);
+    return result(missing.isEmpty() ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
   }
 
   private void exhaust(Bounds target, List<History> starts) {
@@ -263,12 +274,10 @@ public final class Checker {
   }
 
   private Result unreached(List<String> missing) {
-    // A search that the clock ended may simply not have got there yet. It is a sample, unless it
-    // got nowhere at all.
+    // A search that the clock ended may simply not have got there yet.
     if (check.search().samples() && session.allowance.isTimed()) {
       covered.add("ran out of time before reaching " + String.join(", ", missing));
-      boolean gotSomewhere = missing.size() < check.goals().size() + check.marks().size();
-      return result(gotSomewhere ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
+      return result(Verdict.INCONCLUSIVE, null, null);
     }
     return result(Verdict.VIOLATED, session.neverReaches(missing), null);
   }

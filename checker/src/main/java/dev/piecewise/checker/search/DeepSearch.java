@@ -64,9 +64,7 @@ final class DeepSearch {
                 .run(number * each, Math.min(runs, (number + 1) * each));
           }
         });
-    if (session.schedules.sum() == 0) {
-      throw new GaveUp("ran out of time");
-    } else if (10 * session.cutShort.sum() > session.schedules.sum()) {
+    if (10 * session.cutShort.sum() > session.schedules.sum()) {
       throw new GaveUp(session.cutShort.sum() + " runs ended early, as " + session.whyCutShort);
     }
   }

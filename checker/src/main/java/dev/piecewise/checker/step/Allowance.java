@@ -10,6 +10,7 @@ import java.util.List;
 /** The time and memory that a search may use. */
 public final class Allowance {
   public static final String OUT_OF_MEMORY = "ran out of memory";
+  public static final String OUT_OF_TIME = "ran out of time";
 
   private static final int ROUNDS_BETWEEN_CLOCK_READINGS = 16;
 
@@ -67,7 +68,7 @@ public final class Allowance {
 
   public void requireTime() {
     if (isTimeUp()) {
-      throw new GaveUp("ran out of time");
+      throw new GaveUp(OUT_OF_TIME);
     }
   }
 

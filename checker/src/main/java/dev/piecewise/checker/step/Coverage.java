@@ -62,13 +62,19 @@ public final class Coverage {
     return mostModelStates.get();
   }
 
-  /** Runs a search that goes beyond the check's bounds, so that what it reaches does not count. */
-  public void disregarding(Runnable search) {
+  /**
+   * Runs a search that goes beyond the check's bounds, so that what it reaches does not count.
+   *
+   * @return what would be {@link #missing} if it did
+   */
+  public List<String> disregarding(Runnable search) {
     List<Condition> goals = unreached;
     Set<String> marked = Set.copyOf(marks);
     search.run();
+    List<String> missed = missing();
     unreached = goals;
     marks.retainAll(marked);
+    return missed;
   }
 
   public void forgetCuts() {

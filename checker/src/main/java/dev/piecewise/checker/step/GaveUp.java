@@ -15,4 +15,11 @@ public final class GaveUp extends RuntimeException {
     super(why, null, false, false);
     this.steps = steps;
   }
+
+  /** Whether the search merely stopped early, and met nothing that it could not judge. */
+  public boolean isForWantOfResources() {
+    return steps == null
+        && (getMessage().equals(Allowance.OUT_OF_TIME)
+            || getMessage().equals(Allowance.OUT_OF_MEMORY));
+  }
 }

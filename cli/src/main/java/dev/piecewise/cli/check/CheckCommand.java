@@ -13,6 +13,7 @@ import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drift.Slack;
 import dev.piecewise.checker.memory.Effort;
+import dev.piecewise.checker.plan.Argument;
 import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.checker.search.Lineup;
 import dev.piecewise.cli.Exit;
@@ -182,7 +183,8 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) throws IOException {
-    Supplier<List<String>> verify = () -> plans.stream().map(Plan::verify).toList();
+    Supplier<List<Argument>> verify =
+        () -> plans.stream().map(plan -> new Argument(plan).verify()).toList();
     // Against the clock the searches do not wait for it.
     var arguments =
         time == null
@@ -194,7 +196,8 @@ public final class CheckCommand implements Callable<Integer> {
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
     }
-    List<String> verified = awaited(arguments);
+    List<String> verified =
+        awaited(arguments).stream().map(argument -> argument.describe(results)).toList();
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED

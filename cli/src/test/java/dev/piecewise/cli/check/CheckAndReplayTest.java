@@ -67,7 +67,10 @@ class CheckAndReplayTest {
   @Test
   void aPlanPrintsWhatItRestsOn() throws Exception {
     assertThat(run("1g", "check", "examples.tickets").output())
-        .contains("office model stands for office", "no crashes", "pass: 3 of 3");
+        .contains("office model stands for office", "no crashes", "pass: 3 of 3")
+        .contains("  examples.tickets.office: exhausted;");
+    assertThat(run("1g", "check", "examples.tickets").output())
+        .contains("  examples.tickets.office: remembered;", "\n    exhausted at ");
   }
 
   @Test
