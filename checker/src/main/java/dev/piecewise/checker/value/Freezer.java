@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -17,6 +18,9 @@ import java.util.TreeSet;
 
 /** Flattens an object graph into tokens. Plain values are tokens themselves, and so are shared. */
 final class Freezer {
+  private static final Set<Class<?>> STATELESS_COMPARATORS =
+      Set.of(Comparator.reverseOrder().getClass(), String.CASE_INSENSITIVE_ORDER.getClass());
+
   final List<Object> tokens = new ArrayList<>(64);
   final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>();
   private Field lastField;
@@ -33,9 +37,20 @@ final class Freezer {
     Shape shape = Shape.of(object);
     switch (shape.kind) {
       case RECORD, LAMBDA -> addAll(shape.kind, shape, Values.parts(object, shape));
-      case OPTIONAL, FIXED_LIST -> addAll(shape.kind, null, Values.parts(object, shape));
-      case FIXED_SET -> addAll(shape.kind, null, sortedKeys((Set<?>) object));
-      case FIXED_MAP -> addMap(shape.kind, (Map<?, ?>) object, false);
+      case OPTIONAL -> addAll(shape.kind, null, Values.parts(object, shape));
+      case FIXED_LIST -> {
+        addAll(shape.kind, null, Values.parts(object, shape));
+        // Equal lists of plain values are one state whoever made them, and so are these.
+        tokens.add(new Frozen.Kept(Values.toleratesNull(object), null));
+      }
+      case FIXED_SET -> {
+        addAll(shape.kind, null, sortedKeys((Set<?>) object));
+        tokens.add(Values.toleratesNull(object));
+      }
+      case FIXED_MAP -> {
+        addMap(shape.kind, (Map<?, ?>) object, false);
+        tokens.add(Values.toleratesNull(object));
+      }
       case UNSUPPORTED -> addUnsupported(object);
       default -> {
         Integer index = seen.putIfAbsent(object, seen.size());
@@ -72,7 +87,11 @@ final class Freezer {
       }
       case HASH_SET -> addAll(kind, null, sortedKeys((Set<?>) object));
       case HASH_MAP -> addMap(kind, (Map<?, ?>) object, false);
-      case LINKED_MAP, TREE_MAP, ENUM_MAP -> addMap(kind, (Map<?, ?>) object, true);
+      case LINKED_MAP -> {
+        requireInsertionOrder(object);
+        addMap(kind, (Map<?, ?>) object, true);
+      }
+      case TREE_MAP, ENUM_MAP -> addMap(kind, (Map<?, ?>) object, true);
       default -> {
         var elements = (Collection<?>) object;
         tokens.add(new Frozen.Open(kind, null, elements.size()));
@@ -131,6 +150,22 @@ final class Freezer {
     return Values.sorted(keys);
   }
 
+  /** The map does not tell which order it keeps, but an empty clone shows it. */
+  private void requireInsertionOrder(Object map) {
+    @SuppressWarnings("unchecked")
+    var probe = (LinkedHashMap<Object, Object>) ((LinkedHashMap<?, ?>) map).clone();
+    probe.clear();
+    probe.put(0, 0);
+    probe.put(1, 1);
+    probe.put(0, 1);
+    if (probe.firstEntry().getKey().equals(1)) {
+      throw new CannotCopy(
+          where()
+              + " is a LinkedHashMap in access order, which cannot be copied. Keep insertion order,"
+              + " and move an entry with putLast.");
+    }
+  }
+
   private void addUnsupported(Object object) {
     if (!(object instanceof Comparator<?>)) {
       throw new CannotCopy(
@@ -139,8 +174,13 @@ final class Freezer {
               + object.getClass().getName()
               + ", which cannot be copied. Use plain classes, records with no equals of their own,"
               + " arrays and the usual java.util collections.");
+    } else if (!STATELESS_COMPARATORS.contains(object.getClass())) {
+      throw new CannotCopy(
+          where()
+              + " holds a comparator that the JDK made, and what it captures can be neither copied"
+              + " nor compared. Write a lambda of two arguments, such as (a, b) ->"
+              + " Long.compare(a.due(), b.due()).");
     }
-    // The JDK's comparators are closed to reflection, and have no state that changes.
     tokens.add(new Frozen.Kept(object, object.getClass()));
   }
 

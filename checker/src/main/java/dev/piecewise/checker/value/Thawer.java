@@ -48,8 +48,11 @@ final class Thawer {
   private Object build(Frozen.Open open) {
     Kind kind = open.kind();
     switch (kind) {
-      case RECORD, LAMBDA, OPTIONAL, FIXED_LIST, FIXED_SET, FIXED_MAP -> {
-        return Values.assemble(kind, open.shape(), next(open.parts()), backwards);
+      case RECORD, LAMBDA, OPTIONAL -> {
+        return Values.assemble(kind, open.shape(), next(open.parts()), false, backwards);
+      }
+      case FIXED_LIST, FIXED_SET, FIXED_MAP -> {
+        return Values.assemble(kind, null, next(open.parts()), (Boolean) next(), backwards);
       }
       default -> {}
     }

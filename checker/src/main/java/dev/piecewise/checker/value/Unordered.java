@@ -8,7 +8,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Stand-ins for the sets and maps that promise no order. They iterate in the order they were filled
@@ -21,6 +25,7 @@ final class Unordered {
 
   static final class MutableMap extends LinkedHashMap<Object, Object> {}
 
+  /** As strict as {@code Set.of}: it refuses null, and mutators that would change nothing. */
   static final class FixedSet extends AbstractSet<Object> {
     private final Set<Object> elements;
 
@@ -37,8 +42,44 @@ final class Unordered {
     public int size() {
       return elements.size();
     }
+
+    @Override
+    public boolean contains(Object element) {
+      return elements.contains(Objects.requireNonNull(element));
+    }
+
+    @Override
+    public boolean addAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean remove(Object element) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean removeIf(Predicate<? super Object> test) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean retainAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void clear() {
+      throw new UnsupportedOperationException();
+    }
   }
 
+  /** As strict as {@code Map.of}. */
   static final class FixedMap extends AbstractMap<Object, Object> {
     private final Map<Object, Object> entries;
 
@@ -53,7 +94,74 @@ final class Unordered {
 
     @Override
     public Object get(Object key) {
-      return entries.get(key);
+      return entries.get(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return entries.containsKey(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsValue(Object value) {
+      return entries.containsValue(Objects.requireNonNull(value));
+    }
+
+    @Override
+    public void putAll(Map<?, ?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object putIfAbsent(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object remove(Object key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean remove(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object replace(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean replace(Object key, Object old, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void replaceAll(BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object compute(Object key, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object computeIfAbsent(Object key, Function<? super Object, ?> make) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object computeIfPresent(
+        Object key, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object merge(
+        Object key, Object value, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
     }
   }
 }

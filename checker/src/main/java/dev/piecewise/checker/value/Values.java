@@ -4,9 +4,11 @@ import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -80,12 +82,27 @@ public final class Values {
     };
   }
 
+  /** Whether this is an immutable collection that may be asked for null, as List.of may not. */
+  static boolean toleratesNull(Object value) {
+    return value instanceof List<?> list
+        ? list.stream().anyMatch(Objects::isNull) || !isSame(List.copyOf(list), list)
+        : value.getClass().getName().startsWith("java.util.Collections$");
+  }
+
+  private static boolean isSame(Object one, Object other) {
+    return one == other;
+  }
+
   /** The reverse of {@link #parts}. Sets and maps iterate backwards if asked to. */
-  static Object assemble(Shape.Kind kind, Shape shape, List<Object> parts, boolean backwards) {
+  static Object assemble(
+      Shape.Kind kind, Shape shape, List<Object> parts, boolean toleratesNull, boolean backwards) {
+    if (toleratesNull) {
+      return tolerant(kind, parts);
+    }
     return switch (kind) {
       case RECORD, LAMBDA -> shape.construct(parts.toArray());
       case OPTIONAL -> parts.stream().findFirst();
-      case FIXED_LIST -> parts.stream().toList();
+      case FIXED_LIST -> List.copyOf(parts);
       case FIXED_SET -> new Unordered.FixedSet(backwards ? parts.reversed() : parts);
       case FIXED_MAP -> {
         var map = new LinkedHashMap<>();
@@ -93,6 +110,19 @@ public final class Values {
         yield new Unordered.FixedMap(map);
       }
       default -> throw new IllegalArgumentException(kind + " is not assembled from parts");
+    };
+  }
+
+  /** Such sets and maps have at most one entry, so they need no stand-in. */
+  private static Object tolerant(Shape.Kind kind, List<Object> parts) {
+    return switch (kind) {
+      case FIXED_SET ->
+          parts.isEmpty() ? Collections.emptySet() : Collections.singleton(parts.getFirst());
+      case FIXED_MAP ->
+          parts.isEmpty()
+              ? Collections.emptyMap()
+              : Collections.singletonMap(parts.getFirst(), parts.getLast());
+      default -> parts.stream().toList();
     };
   }
 
@@ -209,6 +239,6 @@ public final class Values {
     Shape shape = Shape.of(value);
     var parts = new ArrayList<>();
     parts(value, shape).forEach(part -> parts.add(replaceRefs(part, replacement)));
-    return assemble(shape.kind, shape, parts, false);
+    return assemble(shape.kind, shape, parts, toleratesNull(value), false);
   }
 }

@@ -1,16 +1,24 @@
 package dev.piecewise.checker.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +26,11 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrozenTest {
@@ -39,7 +51,7 @@ class FrozenTest {
     final Deque<Point> deque = new ArrayDeque<>(List.of(new Point(1, List.of("a"))));
     final Map<Point, long[]> map = new HashMap<>();
     final TreeMap<String, Colour> backwards = new TreeMap<>(Comparator.reverseOrder());
-    final PriorityQueue<Point> heap = new PriorityQueue<>(Comparator.comparingInt(Point::x));
+    final PriorityQueue<Point> heap = new PriorityQueue<>((a, b) -> Integer.compare(a.x(), b.x()));
     final EnumMap<Colour, BitSet> bits = new EnumMap<>(Map.of(Colour.RED, new BitSet()));
     final Set<Colour> colours = EnumSet.noneOf(Colour.class);
     final Optional<Set<Integer>> optional = Optional.of(Set.of(1, 2, 3));
@@ -104,5 +116,75 @@ class FrozenTest {
             Values.render(
                 Map.of(Colour.GREEN, Set.of(3, 1, 2), Colour.RED, new Point(1, List.of("a\n")))))
         .isEqualTo("{RED: Point(x=1, labels=[\"a\\n\"]), GREEN: {1, 2, 3}}");
+  }
+
+  @Test
+  void aComparatorThatHidesWhatItCapturesIsRefused() {
+    Map<Integer, Integer> due = new TreeMap<>();
+    assertThatThrownBy(() -> Frozen.of(new PriorityQueue<Integer>(Comparator.comparing(due::get))))
+        .isInstanceOf(CannotCopy.class)
+        .hasMessageContaining("lambda");
+  }
+
+  @Test
+  void accessOrderIsRefused() {
+    assertThatThrownBy(() -> Frozen.of(new LinkedHashMap<>(4, 1, true)))
+        .isInstanceOf(CannotCopy.class);
+    assertThat(Frozen.of(new LinkedHashMap<>()).thaw()).isInstanceOf(LinkedHashMap.class);
+  }
+
+  @Test
+  void anImmutableCollectionThrowsJustWhereItsCopyDoes() throws IllegalAccessException {
+    Set<Integer> inner = Set.of(1);
+    List<Object> originals =
+        List.of(
+            Set.of(),
+            Set.of(1),
+            Set.of(1, 2, 3),
+            Collections.emptySet(),
+            Collections.singleton(1),
+            Map.of(),
+            Map.of(1, 1),
+            Map.of(1, 1, 2, 2),
+            Collections.emptyMap(),
+            Collections.singletonMap(1, 1),
+            List.of(inner),
+            Stream.of(inner).toList());
+    for (Object original : originals) {
+      Object copy = Frozen.of(original).thaw();
+      Class<?> face = original instanceof Map ? Map.class : Collection.class;
+      for (Method method : face.getMethods()) {
+        for (Object value : Arrays.asList(null, 1, 7)) {
+          Object[] arguments =
+              Stream.of(method.getParameterTypes()).map(type -> argument(type, value)).toArray();
+          if (!Modifier.isStatic(method.getModifiers())) {
+            assertThat(thrownBy(method, copy, arguments))
+                .as("%s of %s with %s", method, original.getClass(), value)
+                .isEqualTo(thrownBy(method, original, arguments));
+          }
+        }
+      }
+    }
+  }
+
+  private static Object argument(Class<?> type, Object value) {
+    Map<Class<?>, Object> harmless =
+        Map.of(
+            Collection.class, List.of(),
+            Map.class, Map.of(),
+            Predicate.class, (Predicate<?>) _ -> false,
+            Function.class, (Function<?, ?>) _ -> null,
+            BiFunction.class, (BiFunction<?, ?, ?>) (_, _) -> null);
+    return type == Object.class ? value : harmless.get(type);
+  }
+
+  private static Class<?> thrownBy(Method method, Object target, Object[] arguments)
+      throws IllegalAccessException {
+    try {
+      method.invoke(target, arguments);
+      return null;
+    } catch (InvocationTargetException e) {
+      return e.getCause().getClass();
+    }
   }
 }

@@ -34,7 +34,7 @@ import java.util.TreeMap;
 public final class ConnectionModel implements SharedModel<Line.Input> {
   private final Effects effects;
   private final TreeMap<Ref<?>, Conversation> conversations =
-      new TreeMap<>(Comparator.comparing(Ref::toString));
+      new TreeMap<>((one, other) -> one.toString().compareTo(other.toString()));
   private final List<Stage> inDoubt = new ArrayList<>();
 
   /** After a crash a client's calls may go on taking effect, still in their order. */

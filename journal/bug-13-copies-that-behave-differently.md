@@ -1,0 +1,16 @@
+# B13: copies of machines behaved differently from the machines
+
+**How it showed.** Five machines that fail on their first message were `exhausted`, and a correct priority queue was said to throw.
+
+**Cause.** A comparator from `Comparator.comparing` is closed to reflection, so a copy shared it, and it went on reading the first object's fields. All such
+comparators compared equal. The stand-ins for `Set.of` and `Map.of` allowed null, and mutators that change nothing. A copied `LinkedHashMap` lost its access order.
+
+**Fix.** The JDK's comparators, other than the stateless ones, and access order are refused, with what to write instead. The stand-ins throw where the originals do.
+The copy of a `List.of` that holds sets or mutable objects was too lenient as well, and is now as strict as its original. `Collections.emptySet()` and its kin stay lenient.
+
+**Tests.** Three new ones in `FrozenTest`; one calls every method of `Collection` and `Map` on twelve originals and their copies. That class's fixture and
+`ConnectionModel` each held a refused comparator, and now hold the same order as a lambda.
+
+**Cost.** A field may no longer hold `Comparator.comparing(…)`, even one that captures nothing. Each `LinkedHashMap` is cloned when it is frozen.
+
+**Left.** An exhaustive search takes `List.of(1)` and `Stream.of(1).toList()` for one state, though only the first throws on `contains(null)`.
