@@ -1,7 +1,9 @@
 package dev.piecewise.checker;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -25,7 +27,22 @@ public interface Suite {
   }
 
   default Optional<Check> find(String name) {
-    return checks().stream().filter(check -> check.name().equals(name)).findFirst();
+    return Optional.ofNullable(byName(checks()).get(name));
+  }
+
+  /**
+   * Plans, traces and remembered verdicts all know a check by its name.
+   *
+   * @throws CompositionError if two have the same
+   */
+  static Map<String, Check> byName(List<Check> checks) {
+    var named = new LinkedHashMap<String, Check>();
+    for (Check check : checks) {
+      if (named.put(check.name(), check) != null) {
+        throw new CompositionError("Two checks are called %s. Rename one of them.", check.name());
+      }
+    }
+    return named;
   }
 
   /** Every suite on the class path. */

@@ -30,7 +30,7 @@ public final class CheckTests {
     return Stream.concat(
         suite.plans().stream()
             .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), plan::verify)),
-        suite.checks().stream()
+        Suite.byName(suite.checks()).values().stream()
             .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
             .map(
                 check ->

@@ -2,10 +2,12 @@ package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.Lists;
@@ -71,6 +73,36 @@ public final class Argument {
     Agreement.requireSameFaults(plan);
     Agreement.requireMonitorsChecked(plan, this::partsOf, part -> standsFor(part, List.of()));
     return this;
+  }
+
+  /**
+   * The same, for the checks that will run under the plan's names. A plan may build its checks
+   * anew, so they are compared by what they declare.
+   */
+  public Argument verifyFor(List<Check> running) {
+    Map<String, Check> byName = Suite.byName(running);
+    for (Check check : plan.checks()) {
+      Check other = byName.get(check.name());
+      if (!check.equals(other) && !declarationOf(check).equals(declarationOf(other))) {
+        throw refusal(
+            "its check %s is not the one that a suite lists by that name. Rename one of them",
+            check.name());
+      }
+    }
+    return verify();
+  }
+
+  private static List<Object> declarationOf(Check check) {
+    Piece all = check.surrounding(check.subject());
+    return List.of(
+        Identity.ofParts(all, true),
+        check.model().map(model -> Identity.ofParts(model, true)),
+        all.composition().watches().stream().map(Composition.Watch::name).toList(),
+        Stream.of(check.invariants(), check.goals(), check.finishes())
+            .map(conditions -> conditions.stream().map(Condition::name).toList())
+            .toList(),
+        check.marks(),
+        line(check, check.search().getClass().getSimpleName()));
   }
 
   private List<Identity> partsOf(Piece piece) {

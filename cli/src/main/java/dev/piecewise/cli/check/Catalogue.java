@@ -21,12 +21,13 @@ final class Catalogue {
   private final List<Plan> plans = new ArrayList<>();
 
   Catalogue(List<Suite> suites) {
+    var listed = new ArrayList<Entry>();
     for (Suite suite : suites) {
-      suite
-          .checks()
-          .forEach(check -> entries.putIfAbsent(check.name(), new Entry(check, suite.getClass())));
+      suite.checks().forEach(check -> listed.add(new Entry(check, suite.getClass())));
       plans.addAll(suite.plans());
     }
+    Suite.byName(listed.stream().map(Entry::check).toList());
+    listed.forEach(entry -> entries.put(entry.check.name(), entry));
   }
 
   List<Entry> all() {

@@ -183,8 +183,9 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) throws IOException {
+    List<Check> running = selected.stream().map(Catalogue.Entry::check).toList();
     Supplier<List<Argument>> verify =
-        () -> plans.stream().map(plan -> new Argument(plan).verify()).toList();
+        () -> plans.stream().map(plan -> new Argument(plan).verifyFor(running)).toList();
     // Against the clock the searches do not wait for it.
     var arguments =
         time == null
