@@ -1,8 +1,10 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.KeySource;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +17,9 @@ final class LoadOptions {
       arity = "1..*",
       paramLabel = "FILE",
       description =
-          "Founds the cluster with the keys in these files, which are read side by side. They hold"
-              + " SET commands, inline or as redis-cli --pipe takes them, for each key one.")
+          "Founds the cluster with the keys in these regular files, which are read side by side."
+              + " They hold SET commands, inline or as redis-cli --pipe takes them, for each key"
+              + " one.")
   private List<Path> files;
 
   @Option(
@@ -29,8 +32,13 @@ final class LoadOptions {
     if (files != null && accounts != null) {
       throw new Exit(Exit.BAD_INPUT, "give --load or --load-ledger, not both.");
     }
-    return files != null
-        ? Optional.of(new CommandFiles(files))
-        : Optional.ofNullable(accounts).map(count -> Exit.onBadInput(() -> new LedgerKeys(count)));
+    try {
+      return files != null
+          ? Optional.of(new CommandFiles(files))
+          : Optional.ofNullable(accounts)
+              .map(count -> Exit.onBadInput(() -> new LedgerKeys(count)));
+    } catch (IOException failure) {
+      throw Cargo.refusal(failure);
+    }
   }
 }

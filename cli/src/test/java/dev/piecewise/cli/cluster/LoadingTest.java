@@ -1,15 +1,21 @@
 package dev.piecewise.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.CommandFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +57,37 @@ class LoadingTest {
     up("SET a 1\nDEL a\n").isRefused("command 2 of");
     up("SET a 1\n*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$40\r\nshort").isRefused("ends within a command");
     assertThat(dir.resolve("cluster/cluster.json")).doesNotExist();
+  }
+
+  /** The digest would use the pipe up, and leave no keys to load. */
+  @Test
+  void aPipeFoundsNothing() throws Exception {
+    Path pipe = dir.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    String feed = "echo SET a 1 > \"$0\"; while :; do : > \"$0\"; done";
+    Process writer = new ProcessBuilder("sh", "-c", feed, pipe.toString()).start();
+    try {
+      String name =
+          Cargo.nameFor("books", new CommandFiles(List.of(Path.of(file("same", "SET a 1\n")))));
+      found(name, "--load", pipe.toString()).isRefused("is not a regular file");
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+    assertThat(dir.resolve("node")).doesNotExist();
+  }
+
+  @Test
+  void aFileThatChangesAfterItsDigestFoundsNothing() throws IOException {
+    var keys = new CommandFiles(List.of(Path.of(file("keys", "SET a 1\n"))));
+    var member = NodeCommand.member("127.0.0.1:1,127.0.0.1:2", false);
+    var config = new ClusterConfig(Cargo.nameFor("books", keys), 2, List.of(member), null);
+    var folder = new ClusterFolder(Files.createDirectory(dir.resolve("cluster")));
+    for (String changed : List.of("SET a 2\n", "", "SET a 1\nSET b 2\n")) {
+      file("keys", changed);
+      assertThatThrownBy(() -> folder.found(config, Optional.of(keys)))
+          .hasMessageContaining("changed while it was being loaded");
+      assertThat(folder.config()).isEmpty();
+    }
   }
 
   @Test

@@ -49,11 +49,7 @@ public final class Cargo implements AutoCloseable {
 
   /** The name that a cluster must have to be founded with these keys. */
   public static String nameFor(String name, KeySource source) {
-    try {
-      return name.replaceFirst("\\+keys-\\p{XDigit}{16}$", "") + DIGEST_MARK + source.digest();
-    } catch (IOException failure) {
-      throw refusal(failure);
-    }
+    return name.replaceFirst("\\+keys-\\p{XDigit}{16}$", "") + DIGEST_MARK + source.digest();
   }
 
   static boolean isNeededBy(ClusterConfig config) {
@@ -144,7 +140,8 @@ public final class Cargo implements AutoCloseable {
     return Optional.ofNullable(tables.get(group));
   }
 
-  private static StartRefused refusal(Exception failure) {
+  /** Tells the operator why keys cannot be loaded. */
+  public static StartRefused refusal(Exception failure) {
     String reason =
         failure instanceof RowSorter.RepeatedKey repeated
             ? "the key " + RowKeys.keyIn(repeated.key()) + " is given twice"

@@ -7,37 +7,58 @@ import dev.piecewise.store.server.resp.RequestReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Files of {@code SET key value} commands, as {@code redis-cli --pipe} takes them. */
-public record CommandFiles(List<Path> files) implements KeySource {
+/**
+ * Files of {@code SET key value} commands, as {@code redis-cli --pipe} takes them. Each is read
+ * twice, for the digest and for its keys, and must be the same both times.
+ */
+public final class CommandFiles implements KeySource {
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** Follows each file. If it does not come out as a command of its own, the file was cut short. */
   private static final Bytes LAST_WORD = Bytes.of("end-of-file");
 
-  public CommandFiles {
-    files = List.copyOf(files);
+  private final List<Path> files;
+  private final List<byte[]> sums = new ArrayList<>();
+  private final String digest;
+
+  /** Reads the files for the first time. */
+  public CommandFiles(List<Path> files) throws IOException {
+    this.files = List.copyOf(files);
+    MessageDigest ofAll = sha256();
+    for (Path file : files) {
+      try (var bytes = open(file)) {
+        bytes.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), ofAll));
+        sums.add(bytes.getMessageDigest().digest());
+      }
+    }
+    digest = HexFormat.of().formatHex(ofAll.digest(), 0, Long.BYTES);
+  }
+
+  private static DigestInputStream open(Path file) throws IOException {
+    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+      throw new IOException(
+          file + " is not a regular file, and has to be read twice: save its commands in one");
+    }
+    return new DigestInputStream(Files.newInputStream(file), sha256());
   }
 
   @Override
-  public String digest() throws IOException {
-    MessageDigest digest = sha256();
-    for (Path file : files) {
-      try (var bytes = new DigestInputStream(Files.newInputStream(file), digest)) {
-        bytes.transferTo(OutputStream.nullOutputStream());
-      }
-    }
-    return HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES);
+  public String digest() {
+    return digest;
   }
 
   @Override
@@ -50,7 +71,7 @@ public record CommandFiles(List<Path> files) implements KeySource {
     Path file = files.get(part);
     var reader = new RequestReader();
     long commands = 0;
-    try (InputStream in = Files.newInputStream(file)) {
+    try (var in = open(file)) {
       for (byte[] chunk = in.readNBytes(CHUNK_BYTES);
           chunk.length > 0;
           chunk = in.readNBytes(CHUNK_BYTES)) {
@@ -64,6 +85,9 @@ public record CommandFiles(List<Path> files) implements KeySource {
           }
           taker.accept(words.get(1), words.get(2));
         }
+      }
+      if (!Arrays.equals(in.getMessageDigest().digest(), sums.get(part))) {
+        throw new IOException(file + " changed while it was being loaded");
       }
     }
     Request last = reader.next(Unpooled.wrappedBuffer(LAST_WORD.concat(Bytes.of("\n")).unwrap()));

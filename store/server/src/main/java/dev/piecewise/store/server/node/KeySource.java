@@ -7,11 +7,11 @@ import java.util.function.BiConsumer;
 /** The keys that a cluster is founded with, in any order, each once. */
 public interface KeySource {
   /** Sixteen hexadecimal digits, which are the same only for the same keys and values. */
-  String digest() throws IOException;
+  String digest();
 
   /** How many parts can be read side by side. */
   int parts();
 
-  /** Gives each key of a part, with its value. */
+  /** Gives each key of a part, with its value. Fails unless they are those of the digest. */
   void read(int part, BiConsumer<Bytes, Bytes> taker) throws IOException;
 }
