@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,29 @@ public record Conformance(Path scratch, Path excerpts) {
     boolean hasEnded() {
       return violation != null || lost != null;
     }
+
+    void follow(Follower follower, Entry entry) {
+      if (!hasEnded()) {
+        entries++;
+        judge(() -> follower.follow(entry));
+      }
+    }
+
+    void finish(Follower follower) {
+      if (!hasEnded()) {
+        judge(follower::finish);
+      }
+    }
+
+    private void judge(Runnable step) {
+      try {
+        step.run();
+      } catch (Unexplained unexplained) {
+        violation = unexplained;
+      } catch (Lost cause) {
+        lost = cause;
+      }
+    }
   }
 
   /** A finding for each follower, and one for each different gap. */
@@ -66,14 +90,15 @@ public record Conformance(Path scratch, Path excerpts) {
         pass(
             subject,
             (follower, entry) -> {
-              follow(follower, entry, followers.computeIfAbsent(follower, _ -> new Progress()));
+              followers.computeIfAbsent(follower, _ -> new Progress()).follow(follower, entry);
               return true;
-            });
+            },
+            () -> followers.forEach((follower, progress) -> progress.finish(follower)));
     var violatedAt = new HashMap<String, Long>();
     followers.forEach(
         (follower, progress) -> {
           if (progress.violation != null) {
-            violatedAt.put(follower.name(), progress.entries);
+            violatedAt.put(follower.name(), progress.entries - follower.waiting());
           }
         });
     Map<String, Path> files = violatedAt.isEmpty() ? Map.of() : cutExcerpts(subject, violatedAt);
@@ -85,19 +110,6 @@ public record Conformance(Path scratch, Path excerpts) {
     return findings;
   }
 
-  private static void follow(Follower follower, Entry entry, Progress progress) {
-    try {
-      if (!progress.hasEnded()) {
-        progress.entries++;
-        follower.follow(entry);
-      }
-    } catch (Unexplained violation) {
-      progress.violation = violation;
-    } catch (Lost lost) {
-      progress.lost = lost;
-    }
-  }
-
   private static Finding finding(Follower follower, Progress progress, Path excerpt) {
     Verdict verdict = Verdict.PASS;
     String detail = "";
@@ -107,11 +119,6 @@ public record Conformance(Path scratch, Path excerpts) {
     } else if (progress.lost != null) {
       verdict = Verdict.INCONCLUSIVE;
       detail = progress.lost.getMessage();
-    } else if (follower.waiting() > 0) {
-      detail =
-          "The last "
-              + follower.waiting()
-              + " entries are unjudged: what they began has not ended.";
     }
     return new Finding(
         follower.name(), verdict, follower.explained(), detail, Optional.ofNullable(excerpt));
@@ -122,6 +129,7 @@ public record Conformance(Path scratch, Path excerpts) {
     var progress = new HashMap<String, Progress>();
     violatedAt.keySet().forEach(name -> progress.put(name, new Progress()));
     var cut = new HashMap<String, Excerpt>();
+    var followers = new HashSet<Follower>();
     pass(
         subject,
         (follower, entry) -> {
@@ -132,14 +140,16 @@ public record Conformance(Path scratch, Path excerpts) {
           if (its.entries >= violatedAt.get(follower.name()) - EXCERPT_ENTRIES) {
             cut.computeIfAbsent(follower.name(), _ -> new Excerpt(follower)).add(entry);
           }
-          follow(follower, entry, its);
+          followers.add(follower);
+          its.follow(follower, entry);
           return !progress.values().stream().allMatch(Progress::hasEnded);
-        });
+        },
+        () -> followers.forEach(it -> progress.get(it.name()).finish(it)));
     var files = new HashMap<String, Path>();
     try {
       for (String name : cut.keySet()) {
         files.put(name, excerpts.resolve(name.replaceAll("\\W+", "-") + ".excerpt"));
-        cut.get(name).write(files.get(name));
+        cut.get(name).write(progress.get(name).violation.entry(), files.get(name));
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -147,20 +157,25 @@ public record Conformance(Path scratch, Path excerpts) {
     return files;
   }
 
-  /** Returns the gap that ended it, if one did. */
-  private Optional<Lost> pass(Subject subject, BiPredicate<Follower, Entry> sink) {
+  /** Returns the gap that ended it, if one did. The shelves are still there {@code atTheEnd}. */
+  private Optional<Lost> pass(
+      Subject subject, BiPredicate<Follower, Entry> sink, Runnable atTheEnd) {
     try {
       Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "shelves");
       try (var attic = new Attic(folder, TURN_BYTES)) {
-        subject.feed(
-            attic,
-            (follower, entry) -> {
-              attic.tidy(entry.bytes());
-              return sink.test(follower, entry);
-            });
-        return Optional.empty();
-      } catch (Lost gap) {
-        return Optional.of(gap);
+        Optional<Lost> gap = Optional.empty();
+        try {
+          subject.feed(
+              attic,
+              (follower, entry) -> {
+                attic.tidy(entry.bytes());
+                return sink.test(follower, entry);
+              });
+        } catch (Lost lost) {
+          gap = Optional.of(lost);
+        }
+        atTheEnd.run();
+        return gap;
       } finally {
         erase(folder);
       }

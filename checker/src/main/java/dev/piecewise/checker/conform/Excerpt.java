@@ -30,6 +30,9 @@ public final class Excerpt {
   private final List<Map<?, ?>> shelves = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
 
+  /** The stamp of the violation. Later entries are for looking ahead: their keys are not here. */
+  private long judgedUpTo;
+
   /** What came of replaying one. */
   public record Replayed(String name, List<Entry> entries, Optional<Unexplained> violation) {
     public String report() {
@@ -55,7 +58,8 @@ public final class Excerpt {
     entries.add(entry);
   }
 
-  void write(Path file) throws IOException {
+  void write(Entry violation, Path file) throws IOException {
+    judgedUpTo = violation.stamp();
     Files.createDirectories(file.toAbsolutePath().getParent());
     try (var out = new Output(Files.newOutputStream(file))) {
       out.writeBytes(MAGIC);
@@ -73,6 +77,7 @@ public final class Excerpt {
    * Follows the entries again, with the model's code as it is now.
    *
    * @throws DamagedTrace if the file is no excerpt, or the model's fields have changed since
+   * @throws Lost if the follower can no longer tell
    */
   public static Replayed replay(Path file) throws IOException {
     Excerpt excerpt;
@@ -86,9 +91,13 @@ public final class Excerpt {
     }
     try {
       excerpt.entries.forEach(follower::follow);
+      follower.finish();
       return new Replayed(follower.name(), excerpt.entries, Optional.empty());
     } catch (Unexplained violation) {
-      return new Replayed(follower.name(), excerpt.entries, Optional.of(violation));
+      return new Replayed(
+          follower.name(),
+          excerpt.entries,
+          Optional.of(violation).filter(it -> it.entry().stamp() <= excerpt.judgedUpTo));
     }
   }
 

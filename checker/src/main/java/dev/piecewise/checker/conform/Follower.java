@@ -16,6 +16,14 @@ public sealed interface Follower permits Guided, Searching, Follower.Stranded {
    */
   void follow(Entry entry);
 
+  /**
+   * Judges the entries that still wait, since no more will come.
+   *
+   * @throws Unexplained as {@link #follow} does
+   * @throws Lost if some remain unjudged
+   */
+  default void finish() {}
+
   /** How many messages the model has taken, or been seen to send. */
   long explained();
 

@@ -13,6 +13,12 @@ public interface Guide<M> {
   /** Sees each entry as it comes, which may be before earlier ones have been followed. */
   default void foresee(Entry entry) {}
 
+  /**
+   * Learns that nothing more will come. A guide that looks ahead should now be ready for every
+   * entry, and leave open what has not ended. If it is not, the check is inconclusive.
+   */
+  default void foreseeEnd() {}
+
   /** Whether enough of the future has been seen to follow this entry. */
   default boolean isReadyFor(Entry entry) {
     return true;

@@ -51,11 +51,25 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
   public void follow(Entry entry) {
     guide.foresee(entry);
     ahead.add(entry);
-    while (!ahead.isEmpty() && guide.isReadyFor(ahead.getFirst())) {
-      new Turn(ahead.removeFirst()).run();
-    }
+    catchUp();
     if (ahead.size() > MOST_ENTRIES_AHEAD) {
       throw new Lost("too much came before it could be told why " + ahead.getFirst());
+    }
+  }
+
+  @Override
+  public void finish() {
+    guide.foreseeEnd();
+    catchUp();
+    if (!ahead.isEmpty()) {
+      throw new Lost(
+          "The last " + ahead.size() + " entries are unjudged: what they began has not ended.");
+    }
+  }
+
+  private void catchUp() {
+    while (!ahead.isEmpty() && guide.isReadyFor(ahead.getFirst())) {
+      new Turn(ahead.removeFirst()).run();
     }
   }
 

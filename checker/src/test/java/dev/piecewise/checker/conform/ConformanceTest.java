@@ -167,6 +167,57 @@ class ConformanceTest {
     assertThat(Conformance.verdictOf(check())).isEqualTo(Verdict.FAIL);
   }
 
+  /** Looks ahead for ever, as for a step that outlasts the recording. */
+  static final class Patient implements Guide<Cloakroom> {
+    private final boolean leavesOpen;
+    private boolean ended;
+
+    Patient(boolean leavesOpen) {
+      this.leavesOpen = leavesOpen;
+    }
+
+    @Override
+    public void foreseeEnd() {
+      ended = true;
+    }
+
+    @Override
+    public boolean isReadyFor(Entry entry) {
+      return ended && leavesOpen;
+    }
+
+    @Override
+    public void explain(Entry sent, Steering<Cloakroom> room) {
+      new Usher(false).explain(sent, room);
+    }
+  }
+
+  @Test
+  void entriesThatAreNeverJudgedAreInconclusive() {
+    follower = shelves -> guided(shelves, new Patient(false));
+    visit(1, 0);
+    assertThat(Conformance.verdictOf(check())).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesThatWaitAreJudgedAtTheEnd(boolean gap) throws IOException {
+    follower = shelves -> guided(shelves, new Patient(true));
+    endsInGap = gap;
+    visit(1, 0);
+    assertThat(check().getFirst())
+        .returns(Verdict.PASS, Finding::verdict)
+        .returns(2L, Finding::messages);
+    visit(1, 1);
+    Entry wrong = recording.getLast();
+    for (int guest = 2; guest < 500; guest++) {
+      visit(guest, guest - 1);
+    }
+    Excerpt.Replayed replayed = Excerpt.replay(failure().excerpt().orElseThrow());
+    assertThat(replayed.violation().orElseThrow().entry()).isEqualTo(wrong);
+    assertThat(replayed.entries()).contains(wrong);
+  }
+
   @Test
   void aSmallExcerptReplaysAViolationWhoseCauseIsLongPast() throws IOException {
     for (int guest = 0; guest < 100_000; guest++) {

@@ -5,6 +5,7 @@ import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.conform.Excerpt;
+import dev.piecewise.checker.conform.Lost;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
@@ -46,6 +47,8 @@ public final class ReplayCommand implements Callable<Integer> {
           : replay.outcome() == Replay.Outcome.UNDECIDED ? Exit.INCONCLUSIVE : Exit.HELD;
     } catch (DamagedTrace damaged) {
       throw new Exit(Exit.BAD_INPUT, damaged.getMessage());
+    } catch (Lost lost) {
+      throw new Exit(Exit.INCONCLUSIVE, "the excerpt cannot be judged: " + lost.getMessage());
     }
   }
 

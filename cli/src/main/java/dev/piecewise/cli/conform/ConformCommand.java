@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Checks what a cluster recorded against the plan's log, shard and placement models.",
       "Start the cluster with --record. It may be running or stopped. Exits with 1 if a model"
-          + " cannot explain the recording, and with 3 if the recording has a gap."
+          + " cannot explain the recording, and with 3 if some of it could not be judged."
     })
 public final class ConformCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -52,6 +52,7 @@ final class LogAhead {
   private final LinkedHashMap<Attempt, List<Bytes>> local = new LinkedHashMap<>();
 
   private int ahead;
+  private boolean ended;
 
   void foresee(Entry entry) {
     ahead++;
@@ -74,6 +75,10 @@ final class LogAhead {
     coming.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(steps);
   }
 
+  void foreseeEnd() {
+    ended = true;
+  }
+
   private void left(Attempt holder, List<Step> steps) {
     if (holder != null) {
       holders.remove(holder);
@@ -84,7 +89,7 @@ final class LogAhead {
   /** Only the decision's place in the log says which writes came before it. */
   boolean isReadyFor(Entry entry) {
     List<Bytes> keys = holders.get(holderIn(entry));
-    return keys == null || ahead > MOST_ENTRIES_AHEAD || !isWrittenLocally(keys);
+    return keys == null || ended || ahead > MOST_ENTRIES_AHEAD || !isWrittenLocally(keys);
   }
 
   /** The votes that were cast before a holder was told or decided, as far as it can matter. */
@@ -113,7 +118,7 @@ final class LogAhead {
         }
       }
     }
-    return List.of();
+    return ended ? votes.subList(0, needed) : List.of();
   }
 
   void notice(Entry entry) {

@@ -63,6 +63,12 @@ final class LogGuide implements Guide<LogModel> {
     }
   }
 
+  /** As if every replica crashed here. */
+  @Override
+  public void foreseeEnd() {
+    List.copyOf(unproven.keySet()).forEach(node -> settle(node, null));
+  }
+
   private void settle(int node, Reign proof) {
     Unproven announced = unproven.remove(node);
     if (announced != null) {

@@ -21,13 +21,15 @@ import java.util.Set;
 
 /**
  * Steers a {@link PlacementModel}: a change begins and ends when the directory logs its receipt.
- * The model settles a move as soon as it begins, so for that the guide looks ahead to its end.
+ * The model settles a move as soon as it begins, so for that the guide looks ahead to its end. A
+ * move that outlasts the recording is left undecided, which changes no other answer.
  */
 final class PlacementGuide implements Guide<PlacementModel> {
   static final Boundary BOUNDARY =
       new Boundary(Host.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT));
 
   private final Map<Long, Outcome> foreseen = new HashMap<>();
+  private boolean ended;
 
   @Override
   public void foresee(Entry entry) {
@@ -35,9 +37,15 @@ final class PlacementGuide implements Guide<PlacementModel> {
   }
 
   @Override
+  public void foreseeEnd() {
+    ended = true;
+  }
+
+  @Override
   public boolean isReadyFor(Entry entry) {
-    return receiptsIn(entry).stream()
-        .allMatch(it -> !(it.change() instanceof Change.Move) || foreseen.containsKey(it.id()));
+    return ended
+        || receiptsIn(entry).stream()
+            .allMatch(it -> !(it.change() instanceof Change.Move) || foreseen.containsKey(it.id()));
   }
 
   @Override
@@ -47,10 +55,10 @@ final class PlacementGuide implements Guide<PlacementModel> {
       if (receipt.outcome().isPresent()) {
         foreseen.remove(id);
         decide(id, receipt.outcome().get(), placement);
-      } else if (receipt.change() instanceof Change.Move) {
-        decide(id, foreseen.get(id), placement);
-      } else {
+      } else if (!(receipt.change() instanceof Change.Move)) {
         placement.tryTo(Move.of("begin " + id, id));
+      } else if (foreseen.containsKey(id)) {
+        decide(id, foreseen.get(id), placement);
       }
     }
   }

@@ -60,6 +60,11 @@ final class ShardGuide implements Guide<ShardModel> {
   }
 
   @Override
+  public void foreseeEnd() {
+    log.foreseeEnd();
+  }
+
+  @Override
   public boolean isReadyFor(Entry entry) {
     return log.isReadyFor(entry);
   }
