@@ -94,4 +94,10 @@ public interface Context {
 
   /** Notes that a named branch was taken. A check can demand it, and a cluster counts it. */
   void mark(String name);
+
+  /**
+   * Puts a value in the recording, if this machine is recorded, and has no other effect. It dates a
+   * step that sends nothing, for the guide of a model. The value is of a type that can be sent.
+   */
+  default void note(Object value) {}
 }

@@ -228,4 +228,9 @@ final class Cell implements Context {
   public void mark(String name) {
     services.health().mark(name);
   }
+
+  @Override
+  public void note(Object value) {
+    tap.noting(value);
+  }
 }

@@ -11,7 +11,8 @@ import java.util.List;
  */
 public record Boundary(Interface<?> machines, List<Interface<?>> visible) {
   boolean shows(Entry entry) {
-    return entry.machine().face().equals(machines)
+    return entry.kind() != Entry.Kind.NOTED
+        && entry.machine().face().equals(machines)
         && (entry.to() == null || visible.contains(entry.to().face()));
   }
 }

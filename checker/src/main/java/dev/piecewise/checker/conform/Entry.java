@@ -18,6 +18,8 @@ public record Entry(long stamp, Ref<?> machine, Kind kind, Ref<?> to, Object mes
     SENT,
     /** A further message of the same handler. */
     SENT_TOO,
+    /** A value from {@code Context.note}, which only a guide sees. */
+    NOTED,
     STOPPED,
     CRASHED
   }
@@ -40,6 +42,7 @@ public record Entry(long stamp, Ref<?> machine, Kind kind, Ref<?> to, Object mes
       case STARTED -> machine + " starts";
       case TOOK -> "%s takes %.600s".formatted(machine, message);
       case SENT, SENT_TOO -> "%s sends %s %.600s".formatted(machine, to, message);
+      case NOTED -> "%s notes %.600s".formatted(machine, message);
       case STOPPED -> machine + " stops";
       case CRASHED -> machine + " crashes";
     };

@@ -24,9 +24,6 @@ public interface Guide<M> {
     return true;
   }
 
-  /** Sees each entry just before the model does, and may take hidden steps. */
-  default void expect(Entry entry, Steering<M> steering) {}
-
   /** Takes any hidden steps, and then the one that sends this entry's message. */
   void explain(Entry sent, Steering<M> steering);
 

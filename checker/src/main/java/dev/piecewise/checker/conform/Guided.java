@@ -85,7 +85,6 @@ public final class Guided<M extends SharedModel<?>> implements Follower {
     void run() {
       try {
         if (boundary.shows(entry)) {
-          guide.expect(entry, this);
           match();
         }
         guide.notice(entry, this);

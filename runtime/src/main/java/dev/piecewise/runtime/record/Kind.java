@@ -16,5 +16,7 @@ public enum Kind {
   /** The first frame from one life of a peer has come. */
   MET,
   /** A row of a starting state. */
-  ROW
+  ROW,
+  /** A machine has called {@code Context.note}. */
+  NOTED
 }

@@ -61,6 +61,12 @@ public final class Tap {
     }
   }
 
+  public void noting(Object value) {
+    if (recorder != null) {
+      recorder.add(Kind.NOTED, number, new Envelope(machine, value));
+    }
+  }
+
   public void stopping() {
     if (recorder != null) {
       recorder.add(Kind.STOPPED, number, new Envelope(machine, watch.subject()));

@@ -164,7 +164,7 @@ public final class RowKeys {
     return ByteBuffer.wrap(row.unwrap()).getInt(1);
   }
 
-  static Bytes vote(Attempt attempt) {
+  public static Bytes vote(Attempt attempt) {
     ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attempt.stamp());
     return Bytes.wrap(row.putLong(attempt.origin()).putLong(attempt.number()).array());
   }

@@ -196,6 +196,8 @@ final class Voting {
     } else {
       outbox.sendOnceDurable(ticket.client, voted(ticket, vote));
       if (vote instanceof Vote.Yes) {
+        // Reads see it from now on, though nothing is sent until it is durable.
+        context.note(ticket.attempt);
         keyspace.commit(ticket.part, keyspace.judge(), Optional.empty());
         outbox.keepReadsBehind();
         locks.changed(ticket);

@@ -1,155 +1,170 @@
 package dev.piecewise.store.proof.conform;
 
 import dev.piecewise.checker.conform.Entry;
+import dev.piecewise.checker.conform.Lost;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.Stored;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Finds the votes that the model has to cast before the log commits them.
+ * Says when the model takes the steps that a shard logs: at their commit, or else as soon as reads
+ * can see them.
  *
- * <p>A write within one shard takes effect when it is voted on. A read may then see it and go
- * before a holder of its key, whose vote is told, and even decided, before that write is committed.
- * By then the model would have no moment left at which the read was right.
+ * <p>A write within one shard takes effect when it is voted on, and its leader notes that moment.
+ * If that vote goes on to commit, the model casts it there, after all that comes before it in the
+ * log. If its reign ends before it is told, no read that saw it is answered either.
  */
 final class LogAhead {
-  /** A decision is logged within a second, unless a fellow shard is down. */
-  private static final int MOST_ENTRIES_AHEAD = 20_000;
+  /** A leader that is cut off or paused may never say what became of a write. */
+  private static final int MOST_ENTRIES_AHEAD = 50_000;
 
-  /** Those that a replica has dropped are never answered, and have to go some time. */
-  private static final int MOST_LOCAL_WRITES = 256;
+  /** Some changes of a commit. {@code whole} is all of it if these are its last, or else empty. */
+  record Stretch(List<Disk.Change> changes, List<Disk.Change> whole) {}
 
-  /** {@code vote} is null for a decision. */
-  record Step(Attempt attempt, Vote vote) {}
+  /** The changes in the entry of this number, of which the model has been given the first few. */
+  private record Commit(long number, List<Disk.Change> changes, int given) {}
 
-  private record Seat(int shard, Bytes row) {}
+  private record Write(Ref<?> leader, Attempt attempt) {}
 
-  /** By shard, the commits that are foreseen and not yet followed. */
-  private final Map<Integer, Deque<List<Step>>> coming = new HashMap<>();
+  private static final class Note {
+    /** If the vote was committed for its reign to see, then before the entry of this number. */
+    long committedBefore;
+  }
 
-  private final Map<Seat, Attempt> seats = new HashMap<>();
+  /** By shard, the commits that are foreseen and not yet given. */
+  private final Map<Integer, Deque<Commit>> coming = new HashMap<>();
 
-  /** The keys of those whose votes are in the log so far, and whose decisions are not. */
-  private final Map<Attempt, List<Bytes>> holders = new HashMap<>();
+  /** The notes that are foreseen and not yet followed. */
+  private final Deque<Note> notes = new ArrayDeque<>();
 
-  /** The keys of the attempts within one shard that have been taken, and not answered. */
-  private final LinkedHashMap<Attempt, List<Bytes>> local = new LinkedHashMap<>();
+  /** Those of them whose fate is not yet foreseen. */
+  private final Map<Write, Note> open = new HashMap<>();
 
-  private int ahead;
-  private boolean ended;
+  /** The writes of running reigns that were taken to be lost. */
+  private final Set<Write> skipped = new HashSet<>();
+
+  /** By shard, the last replica that is foreseen to lead. */
+  private final Map<String, Ref<?>> leaders = new HashMap<>();
+
+  private long foreseen;
+  private long followed;
 
   void foresee(Entry entry) {
-    ahead++;
-    if (!(entry.message() instanceof Committed(int shard, List<Disk.Change> changes))) {
-      return;
-    }
-    var steps = new ArrayList<Step>();
-    for (Disk.Change change : changes) {
-      switch (change) {
-        case Disk.Put(Bytes row, Stored.Cast(Vote vote)) when !(vote instanceof Vote.Refused) ->
-            steps.add(new Step(RowKeys.attemptIn(row), vote));
-        case Disk.Put(Bytes row, Stored.Undecided holder) -> {
-          left(seats.put(new Seat(shard, row), holder.attempt()), steps);
-          holders.put(holder.attempt(), keysOf(holder.part()));
-        }
-        case Disk.Delete(Bytes row) -> left(seats.remove(new Seat(shard, row)), steps);
-        default -> {}
+    foreseen++;
+    switch (entry.message()) {
+      case Committed(int shard, List<Disk.Change> changes) ->
+          comingFor(shard).add(new Commit(foreseen, changes, 0));
+      case Attempt _ -> {
+        notes.add(new Note());
+        open.put(writeIn(entry), notes.getLast());
       }
+      case Shard.Voted _ -> settle(writeIn(entry));
+      case null, default -> {}
     }
-    coming.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(steps);
+    if (endsReign(entry)) {
+      open.keySet().removeIf(it -> it.leader().equals(entry.machine()));
+    }
+    if (entry.message() instanceof Table.Lead) {
+      // A new leader has applied all that its predecessor will ever commit.
+      Ref<?> former = leaders.put(entry.machine().name(), entry.machine());
+      List.copyOf(open.keySet()).stream()
+          .filter(it -> it.leader().equals(former))
+          .forEach(this::settle);
+    }
+  }
+
+  private void settle(Write write) {
+    Note note = open.remove(write);
+    if (note != null) {
+      note.committedBefore = foreseen;
+    }
   }
 
   void foreseeEnd() {
-    ended = true;
+    open.clear();
   }
 
-  private void left(Attempt holder, List<Step> steps) {
-    if (holder != null) {
-      holders.remove(holder);
-      steps.add(new Step(holder, null));
-    }
-  }
-
-  /** Only the decision's place in the log says which writes came before it. */
   boolean isReadyFor(Entry entry) {
-    List<Bytes> keys = holders.get(holderIn(entry));
-    return keys == null || ended || ahead > MOST_ENTRIES_AHEAD || !isWrittenLocally(keys);
+    return entry.kind() != Entry.Kind.NOTED
+        || !open.containsKey(writeIn(entry))
+        || foreseen - followed > MOST_ENTRIES_AHEAD;
   }
 
-  /** The votes that were cast before a holder was told or decided, as far as it can matter. */
-  List<Step> votesBefore(Entry entry, int shard, ShardModel model) {
-    Attempt holder = holderIn(entry);
-    if (holder == null || local.isEmpty() || !coming.containsKey(shard)) {
-      return List.of();
+  /** Follows the next entry, and returns what the model of this shard has to catch up on. */
+  List<Stretch> follow(Entry entry, int shard) {
+    followed++;
+    if (entry.message() instanceof Committed(_, List<Disk.Change> changes)) {
+      return upTo(comingFor(shard), followed, changes.size());
+    } else if (entry.kind() == Entry.Kind.NOTED) {
+      return upToVote(writeIn(entry), comingFor(shard));
+    } else if (endsReign(entry)) {
+      skipped.removeIf(it -> it.leader().equals(entry.machine()));
+    } else if (entry.message() instanceof Shard.Voted && skipped.contains(writeIn(entry))) {
+      throw new Lost("the guide gave up too early on the write " + writeIn(entry).attempt());
     }
-    var keys = new ArrayList<Bytes>();
-    model.preparesOf(holder).forEach(it -> keys.addAll(keysOf(it.part())));
-    if (!isWrittenLocally(keys)) {
-      return List.of();
-    }
-    List<Attempt> undecided = model.undecided();
-    var votes = new ArrayList<Step>();
-    int needed = 0;
-    for (List<Step> commit : coming.get(shard)) {
-      for (Step step : commit) {
-        if (step.vote() == null && undecided.contains(step.attempt())) {
-          return votes.subList(0, needed);
-        } else if (step.vote() != null) {
-          votes.add(step);
-          if (local.getOrDefault(step.attempt(), List.of()).stream().anyMatch(keys::contains)) {
-            needed = votes.size();
-          }
+    return List.of();
+  }
+
+  private List<Stretch> upToVote(Write write, Deque<Commit> commits) {
+    long before = notes.removeFirst().committedBefore;
+    open.remove(write);
+    for (Commit commit : commits) {
+      if (commit.number() >= before) {
+        break;
+      }
+      for (int place = commit.given(); place < commit.changes().size(); place++) {
+        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, Stored.Cast _)
+            && RowKeys.attemptIn(row).equals(write.attempt())) {
+          return upTo(commits, commit.number(), place + 1);
         }
       }
     }
-    return ended ? votes.subList(0, needed) : List.of();
+    skipped.add(write);
+    return List.of();
   }
 
-  void notice(Entry entry) {
-    ahead--;
-    switch (entry.message()) {
-      case Committed(int shard, _) -> coming.get(shard).removeFirst();
-      case Shard.Prepare prepare when prepare.slots().size() == 1 -> {
-        local.put(prepare.attempt(), keysOf(prepare.part()));
-        if (local.size() > MOST_LOCAL_WRITES) {
-          local.pollFirstEntry();
-        }
+  /** Takes all that comes before the commit of this number, and so many changes of that one. */
+  private List<Stretch> upTo(Deque<Commit> commits, long number, int count) {
+    var stretches = new ArrayList<Stretch>();
+    while (!commits.isEmpty() && commits.getFirst().number() <= number) {
+      Commit commit = commits.removeFirst();
+      List<Disk.Change> all = commit.changes();
+      if (commit.number() == number && number > followed) {
+        stretches.add(new Stretch(all.subList(commit.given(), count), List.of()));
+        commits.addFirst(new Commit(number, all, count));
+        break;
       }
-      case Shard.Voted voted -> local.remove(voted.attempt());
-      case null, default -> {}
+      stretches.add(new Stretch(all.subList(commit.given(), all.size()), all));
     }
+    return stretches;
   }
 
-  private boolean isWrittenLocally(List<Bytes> keys) {
-    return local.values().stream().anyMatch(written -> !Collections.disjoint(written, keys));
+  private Deque<Commit> comingFor(int shard) {
+    return coming.computeIfAbsent(shard, _ -> new ArrayDeque<>());
   }
 
-  private static Attempt holderIn(Entry entry) {
-    return switch (entry.message()) {
-      case Shard.Voted voted -> voted.attempt();
-      case Shard.Decide decide -> decide.attempt();
-      case Fellow.Resolved resolved -> resolved.attempt();
-      case null, default -> null;
-    };
+  private static boolean endsReign(Entry entry) {
+    return entry.message() instanceof Table.Lead
+        || entry.message() instanceof Table.Follow
+        || (entry.isEnd() && entry.machine().face().equals(Shard.REPLICA));
   }
 
-  private static List<Bytes> keysOf(Part part) {
-    return part.ops().stream().map(Op::key).toList();
+  private static Write writeIn(Entry entry) {
+    return new Write(
+        entry.machine(),
+        entry.message() instanceof Shard.Voted voted ? voted.attempt() : (Attempt) entry.message());
   }
 }

@@ -105,6 +105,7 @@ final class Router {
           case TOOK -> Entry.Kind.TOOK;
           case SENT -> Entry.Kind.SENT;
           case SENT_TOO -> Entry.Kind.SENT_TOO;
+          case NOTED -> Entry.Kind.NOTED;
           case STOPPED -> Entry.Kind.STOPPED;
           case CRASHED -> Entry.Kind.CRASHED;
           case MET, ROW -> throw new IllegalArgumentException("no machine does " + next);

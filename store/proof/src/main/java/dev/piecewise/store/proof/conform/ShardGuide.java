@@ -29,8 +29,8 @@ import java.util.Set;
 
 /**
  * Steers a {@link ShardModel}. The model's hidden steps are votes, hand-overs and aging, and it
- * takes each when the real shard's log first commits it, unless {@link LogAhead} says that a read
- * may have seen it earlier. A refusal waits until it is told.
+ * takes each when the real shard's log first commits it, unless {@link LogAhead} says that reads
+ * could see it earlier. A refusal waits until it is told.
  *
  * <p>The log says only <em>when</em>. What a vote is, the model works out from its own keys.
  */
@@ -70,41 +70,32 @@ final class ShardGuide implements Guide<ShardModel> {
   }
 
   @Override
-  public void expect(Entry entry, Steering<ShardModel> lineage) {
-    int shard = shardOf(entry.machine());
-    for (LogAhead.Step step : log.votesBefore(entry, shard, lineage.model())) {
-      if (lineage.model().preparesOf(step.attempt()).isEmpty()) {
-        return;
-      }
-      voted(shard, step.attempt(), step.vote(), lineage);
-    }
-  }
-
-  @Override
   public void notice(Entry entry, Steering<ShardModel> lineage) {
-    log.notice(entry);
-    if (entry.message() instanceof Committed(int shard, List<Disk.Change> changes)) {
-      changes.forEach(change -> logged(shard, change, lineage));
-      // A batch shows only its last bound, and votes in it may have been cast under an earlier one.
-      for (Disk.Change change : changes) {
-        if (change instanceof Disk.Put(_, Stored.Generation(_, long expiredBelow))
-            && expiredBelow > Long.MIN_VALUE) {
-          expire(shard, expiredBelow - 1, lineage);
-        }
-      }
-      for (Disk.Change change : changes) {
-        if (change instanceof Disk.Put(_, Stored.Deed deed) && !deed.gifts().isEmpty()) {
-          lineage.tryTo(Move.of("hand over in split " + deed.gifts().getLast().epoch(), shard));
-        }
-      }
-    } else if (entry.message() instanceof Shard.Decide(Attempt attempt, boolean commit)
-        && !commit) {
+    int shard = shardOf(entry.machine());
+    log.follow(entry, shard).forEach(stretch -> catchUp(shard, stretch, lineage));
+    if (entry.message() instanceof Shard.Decide(Attempt attempt, boolean commit) && !commit) {
       ShardModel model = lineage.model();
       if (model.preparesOf(attempt).stream().anyMatch(it -> model.voteOn(nameOf(it)).isEmpty())) {
         earlyAborts.put(attempt, entry);
       }
     }
     queries.notice(entry, lineage.model()::giveUpOn);
+  }
+
+  private void catchUp(int shard, LogAhead.Stretch stretch, Steering<ShardModel> lineage) {
+    stretch.changes().forEach(change -> logged(shard, change, lineage));
+    // A batch shows only its last bound, and votes in it may have been cast under an earlier one.
+    for (Disk.Change change : stretch.whole()) {
+      if (change instanceof Disk.Put(_, Stored.Generation(_, long expiredBelow))
+          && expiredBelow > Long.MIN_VALUE) {
+        expire(shard, expiredBelow - 1, lineage);
+      }
+    }
+    for (Disk.Change change : stretch.whole()) {
+      if (change instanceof Disk.Put(_, Stored.Deed deed) && !deed.gifts().isEmpty()) {
+        lineage.tryTo(Move.of("hand over in split " + deed.gifts().getLast().epoch(), shard));
+      }
+    }
   }
 
   private void logged(int shard, Disk.Change change, Steering<ShardModel> lineage) {
