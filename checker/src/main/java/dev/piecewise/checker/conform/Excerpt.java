@@ -1,7 +1,6 @@
 package dev.piecewise.checker.conform;
 
 import com.esotericsoftware.kryo.Kryo;
-import com.esotericsoftware.kryo.KryoException;
 import com.esotericsoftware.kryo.Serializer;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
@@ -14,14 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
  * The last entries before a violation, with the follower as it was before them, and as much of its
- * shelves as they touch. It replays without the recording. Its file names classes to load, so it
- * deserves the same trust as code.
+ * shelves as they touch. It replays without the recording. Its file names classes, and only those
+ * of the models' packages are loaded.
  */
 public final class Excerpt {
   private static final byte[] MAGIC = "piecewise excerpt 1\n".getBytes(StandardCharsets.UTF_8);
@@ -50,7 +50,7 @@ public final class Excerpt {
   /** Begins here. The follower's shelves go on noting what is asked of them. */
   Excerpt(Follower from) {
     var out = new Output(4096, -1);
-    kryo().writeClassAndObject(out, from);
+    kryo(List.of()).writeClassAndObject(out, from);
     follower = out.toBytes();
   }
 
@@ -63,7 +63,7 @@ public final class Excerpt {
     Files.createDirectories(file.toAbsolutePath().getParent());
     try (var out = new Output(Files.newOutputStream(file))) {
       out.writeBytes(MAGIC);
-      Pickling.forFiles().writeClassAndObject(out, this);
+      Pickling.forFiles(List.of()).writeClassAndObject(out, this);
     }
   }
 
@@ -76,17 +76,27 @@ public final class Excerpt {
   /**
    * Follows the entries again, with the model's code as it is now.
    *
-   * @throws DamagedTrace if the file is no excerpt, or the model's fields have changed since
+   * @param packages those of the models, their guides and their messages, with all below them
+   * @throws DamagedTrace if the file is no excerpt, names a class from elsewhere, or the model's
+   *     fields have changed since
    * @throws Lost if the follower can no longer tell
    */
-  public static Replayed replay(Path file) throws IOException {
+  public static Replayed replay(Path file, Collection<String> packages) throws IOException {
     Excerpt excerpt;
     Follower follower;
     try (var in = new Input(Files.newInputStream(file))) {
       in.skip(MAGIC.length);
-      excerpt = (Excerpt) Pickling.forFiles().readClassAndObject(in);
-      follower = (Follower) excerpt.kryo().readClassAndObject(new Input(excerpt.follower));
-    } catch (KryoException | ClassCastException | IndexOutOfBoundsException _) {
+      excerpt = (Excerpt) Pickling.forFiles(packages).readClassAndObject(in);
+      follower = (Follower) excerpt.kryo(packages).readClassAndObject(new Input(excerpt.follower));
+    } catch (RuntimeException failure) {
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof Pickling.ForeignClass) {
+          throw new DamagedTrace(
+              file,
+              "it names the class %.200s, which is no part of a model"
+                  .formatted(cause.getMessage()));
+        }
+      }
       throw new DamagedTrace(file, "it is damaged, or the fields of its model have changed");
     }
     try {
@@ -102,8 +112,8 @@ public final class Excerpt {
   }
 
   /** Writes a shelf on disk as a number, and reads it back as a shelf in memory. */
-  private Kryo kryo() {
-    Kryo kryo = Pickling.forFiles();
+  private Kryo kryo(Collection<String> packages) {
+    Kryo kryo = Pickling.forFiles(packages);
     kryo.register(
         DiskShelf.class,
         new Serializer<Shelf<?, ?>>() {

@@ -38,6 +38,7 @@ class ConformanceTest {
   private static final Boundary BOUNDARY = new Boundary(DESK, List.of(DESK, GUESTS));
   private static final Ref<Object> DOOR = GUESTS.at(9);
   private static final String BELL = "ring";
+  private static final List<String> PACKAGES = List.of(Cloakroom.class.getPackageName());
 
   static final class Cloakroom implements SharedModel<Ask> {
     private final List<Integer> waiting = new ArrayList<>();
@@ -98,7 +99,7 @@ class ConformanceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNumberThatChangesIsAViolation(boolean searching) {
+  void aNumberThatChangesIsAViolation(boolean searching) throws IOException {
     searchIf(searching);
     visit(1, 0);
     visit(2, 1);
@@ -109,6 +110,7 @@ class ConformanceTest {
         .returns(6L, Finding::messages);
     visit(2, 0);
     assertThat(failure().detail()).contains("Told[guest=2, number=0]", "Told[guest=2, number=1]");
+    assertThat(Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES).violation()).isPresent();
   }
 
   @ParameterizedTest
@@ -213,7 +215,7 @@ class ConformanceTest {
     for (int guest = 2; guest < 500; guest++) {
       visit(guest, guest - 1);
     }
-    Excerpt.Replayed replayed = Excerpt.replay(failure().excerpt().orElseThrow());
+    Excerpt.Replayed replayed = Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES);
     assertThat(replayed.violation().orElseThrow().entry()).isEqualTo(wrong);
     assertThat(replayed.entries()).contains(wrong);
   }
@@ -228,7 +230,7 @@ class ConformanceTest {
     Finding finding = failure();
     Path excerpt = finding.excerpt().orElseThrow();
     assertThat(Files.size(excerpt)).isLessThan(20_000);
-    Unexplained again = Excerpt.replay(excerpt).violation().orElseThrow();
+    Unexplained again = Excerpt.replay(excerpt, PACKAGES).violation().orElseThrow();
     assertThat(again.entry()).isEqualTo(recording.getLast());
     assertThat(finding.detail()).endsWith(again.getMessage()).contains("number=7");
   }

@@ -10,6 +10,7 @@ import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.store.proof.conform.StoreRecording;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try {
       if (Files.isRegularFile(file) && Excerpt.isOne(file)) {
-        Excerpt.Replayed replayed = Excerpt.replay(file);
+        Excerpt.Replayed replayed = Excerpt.replay(file, packagesOfModels());
         System.out.println(replayed.report());
         return replayed.violation().isPresent() ? Exit.FAILED : Exit.HELD;
       }
@@ -50,6 +51,12 @@ public final class ReplayCommand implements Callable<Integer> {
     } catch (Lost lost) {
       throw new Exit(Exit.INCONCLUSIVE, "the excerpt cannot be judged: " + lost.getMessage());
     }
+  }
+
+  /** A system of your own is known by its suite. */
+  private static List<String> packagesOfModels() {
+    Stream<String> ofSuites = Suite.all().stream().map(it -> it.getClass().getPackageName());
+    return Stream.concat(StoreRecording.PACKAGES.stream(), ofSuites).toList();
   }
 
   /** Ends the verb if no suite has it. */

@@ -21,6 +21,15 @@ import java.util.function.IntPredicate;
 
 /** What the nodes of one cluster have recorded, as work for the checker. */
 public final class StoreRecording {
+  /** Those of the models, their guides, and the messages and rows that an excerpt may hold. */
+  public static final List<String> PACKAGES =
+      List.of(
+          "dev.piecewise.store.contracts",
+          "dev.piecewise.store.participant",
+          "dev.piecewise.store.placement",
+          "dev.piecewise.store.table",
+          "dev.piecewise.store.proof.conform");
+
   private record Share(Set<Integer> founders, long weight) {}
 
   private final Codec codec = RecordingPlan.codec();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.conform.Conformance;
 import dev.piecewise.checker.conform.Entry;
 import dev.piecewise.checker.conform.Entry.Kind;
+import dev.piecewise.checker.conform.Excerpt;
 import dev.piecewise.checker.conform.Finding;
 import dev.piecewise.checker.conform.Finding.Verdict;
 import dev.piecewise.checker.conform.Follower;
@@ -26,6 +27,7 @@ import dev.piecewise.store.contracts.placement.model.PlacementModel;
 import dev.piecewise.store.placement.Receipt;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +47,7 @@ class UnfinishedRecordingTest {
   private final List<Entry> recording = new ArrayList<>();
 
   @Test
-  void answersAreJudgedWhileAMoveIsUnderWay() {
+  void answersAreJudgedWhileAMoveIsUnderWay() throws IOException {
     var move = new Change.Move(0, List.of(1, 2, 3));
     add(DESK, Kind.TOOK, DESK, new Placement.Ask(1, move, OPERATOR));
     var begun =
@@ -62,11 +64,11 @@ class UnfinishedRecordingTest {
         .returns(3L, Finding::messages);
 
     add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new Outcome.RolledBack()));
-    assertThat(check(this::placement).verdict()).isEqualTo(Verdict.FAIL);
+    assertFailsAndReplays(check(this::placement));
   }
 
   @Test
-  void otherReplicasAreJudgedWhileAReignIsUnproven() {
+  void otherReplicasAreJudgedWhileAReignIsUnproven() throws IOException {
     for (int node = 0; node < 3; node++) {
       add(Log.REPLICA.at(node, "0"), Kind.TOOK, Log.REPLICA.at(node, "0"), new Log.Open(0));
     }
@@ -77,7 +79,13 @@ class UnfinishedRecordingTest {
         .returns(5L, Finding::messages);
 
     add(Log.REPLICA.at(1, "0"), Kind.SENT, Log.CLIENT.at(1, "0"), new Log.Apply(1, "unproposed"));
-    assertThat(check(this::log).verdict()).isEqualTo(Verdict.FAIL);
+    assertFailsAndReplays(check(this::log));
+  }
+
+  private static void assertFailsAndReplays(Finding finding) throws IOException {
+    assertThat(finding.verdict()).isEqualTo(Verdict.FAIL);
+    assertThat(Excerpt.replay(finding.excerpt().orElseThrow(), StoreRecording.PACKAGES).violation())
+        .isPresent();
   }
 
   private Follower placement(Shelves shelves) {
