@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -72,8 +73,8 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Gives a machine's disk its first rows, before {@link #start}. They are durable once that or
-   * {@link #close} returns.
+   * Gives a machine's disk its first rows, before {@link #start}. They are durable once that
+   * returns, or {@link #syncPrepared} completes.
    *
    * @return false, having done nothing, if the disk is not empty
    */
@@ -95,6 +96,17 @@ public final class Node implements AutoCloseable {
   /** The same for a machine in RocksDB, with a file from a {@code RowSorter}. */
   public void prepare(Ref<?> machine, Path sorted) {
     folder.adopt(directory.bindingOf(machine.face()), machine.name(), sorted);
+  }
+
+  /** Completes once all that is prepared is durable, and never if a disk fails first. */
+  public synchronized CompletableFuture<Void> syncPrepared() {
+    var all = new ArrayList<CompletableFuture<?>>();
+    for (Storage storage : prepared) {
+      var synced = new CompletableFuture<Void>();
+      folder.sync(storage, () -> synced.complete(null));
+      all.add(synced);
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
   }
 
   /**

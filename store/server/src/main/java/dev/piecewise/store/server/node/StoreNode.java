@@ -4,6 +4,7 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -71,7 +73,9 @@ public final class StoreNode implements AutoCloseable {
       throw new StartRefused("This cluster's name says that it is founded with keys: load them.");
     }
     requireEmpty(folder);
-    try (var founder = new StoreNode(config, id, folder, settings -> settings)) {
+    var failed = new CompletableFuture<Void>();
+    try (var founder =
+        new StoreNode(config, id, folder, it -> it.onFailure(failed::completeExceptionally))) {
       Chart chart = config.foundingChart();
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
@@ -86,6 +90,16 @@ public final class StoreNode implements AutoCloseable {
                   : Replication.foundingRows(group.members()));
         }
       }
+      CompletableFuture.anyOf(failed, founder.node.syncPrepared()).join();
+    } catch (CompletionException failure) {
+      Throwable fault = DiskFault.behind(failure).orElseThrow(() -> failure);
+      throw new StartRefused(
+          "Cannot found a node in "
+              + folder
+              + ": "
+              + fault.getMessage()
+              + ". Erase the folder before you try again.",
+          failure);
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
