@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
-        if (cluster.ids().stream().anyMatch(id -> cluster.process(id).isPresent())) {
+        if (!NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
           throw new Exit(
               Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
         }
@@ -138,13 +139,22 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   /** Stops every node, by force if need be. That loses nothing: start-up is always recovery. */
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      List<ProcessHandle> running = ids().stream().flatMap(id -> process(id).stream()).toList();
-      running.forEach(ProcessHandle::destroy);
-      if (!awaitGone(ids())) {
-        running.forEach(ProcessHandle::destroyForcibly);
-        requireGone(ids());
+      NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroy);
+      if (!awaitGone(this::isInUse)) {
+        NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroyForcibly);
+        if (!awaitGone(this::isInUse)) {
+          throw new Exit(
+              Exit.FAILED,
+              "a node in " + folder.path() + " still runs: stop it where it was started.");
+        }
       }
     }
+  }
+
+  /** The locks also show a node that is not recognised, or runs in another container. */
+  private boolean isInUse() {
+    return ids().stream().anyMatch(id -> new NodeProcess(folder, id).isFolderInUse())
+        || !NodeProcess.allOf(folder, ids()).isEmpty();
   }
 
   /** As {@code kill -9} does, to all the given nodes at once. */
@@ -272,14 +282,14 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   private void requireGone(List<Integer> ids) throws InterruptedException {
-    if (!awaitGone(ids)) {
+    if (!awaitGone(() -> ids.stream().anyMatch(id -> process(id).isPresent()))) {
       throw new Exit(Exit.FAILED, "a node in " + folder.path() + " survives being killed.");
     }
   }
 
-  private boolean awaitGone(List<Integer> ids) throws InterruptedException {
+  private static boolean awaitGone(BooleanSupplier remains) throws InterruptedException {
     Instant deadline = Instant.now().plus(STOP_LIMIT);
-    while (ids.stream().anyMatch(id -> process(id).isPresent())) {
+    while (remains.getAsBoolean()) {
       if (Instant.now().isAfter(deadline)) {
         return false;
       }

@@ -5,14 +5,17 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The operating system's side of one node in a local cluster. */
 record NodeProcess(ClusterFolder folder, int id) {
@@ -28,6 +31,22 @@ record NodeProcess(ClusterFolder folder, int id) {
     }
   }
 
+  /** Every process of these nodes. A pid file may be missing, or name a later start that failed. */
+  static List<ProcessHandle> allOf(ClusterFolder folder, List<Integer> ids) {
+    Path[] folders = ids.stream().map(folder::data).toArray(Path[]::new);
+    return ProcessHandle.allProcesses().filter(process -> isNodeUsing(process, folders)).toList();
+  }
+
+  /** A dying process holds its folder's lock for a moment after its arguments have gone. */
+  boolean isFolderInUse() {
+    try (var file = FileChannel.open(folder.data(id).resolve("lock"), StandardOpenOption.READ)) {
+      return file.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (IOException _) {
+      // No node can hold a folder whose lock is missing, or on a disk that is gone.
+      return false;
+    }
+  }
+
   /** The nodes that this process has started in a folder, even those still starting. */
   static List<ProcessHandle> childrenIn(ClusterFolder folder) {
     return ProcessHandle.current()
@@ -36,9 +55,10 @@ record NodeProcess(ClusterFolder folder, int id) {
         .toList();
   }
 
-  private static boolean isNodeUsing(ProcessHandle process, Path path) {
+  private static boolean isNodeUsing(ProcessHandle process, Path... paths) {
     List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
-    return arguments.containsAll(List.of(Piecewise.class.getName(), path.toString()));
+    return arguments.containsAll(List.of(Piecewise.class.getName(), "node"))
+        && Stream.of(paths).map(Path::toString).anyMatch(arguments::contains);
   }
 
   /**

@@ -7,7 +7,10 @@ import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,11 +108,28 @@ class VerbsTest {
     }
   }
 
+  /** A pid file is missing if {@code up} died just after it started the node. */
+  @Test
+  void downStopsANodeThatHasNoPidFileAndLeavesItsFolderUnlocked() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      var node = ProcessHandle.of(cluster.status().nodes().getFirst().pid()).orElseThrow();
+      try (var lock = FileChannel.open(cluster.data(0).resolve("lock"), StandardOpenOption.WRITE)) {
+        Files.delete(dir.resolve("node-0.pid"));
+        cluster.run("down").succeeds();
+        assertThat(lock.tryLock()).isNotNull();
+      } finally {
+        node.destroyForcibly();
+      }
+    }
+  }
+
   @Test
   void oneNodeIsAClusterToo() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 2);
         var client = cluster.connect(0)) {
       assertThat(client.call("INCR", "alone")).isEqualTo(new Reply.Numeral(1));
+      // This verb prints its own document before it fails, and no second one may follow.
+      assertThat(cluster.run("split", 9, "--json").json().has("result")).isTrue();
     }
   }
 
