@@ -24,8 +24,12 @@ import dev.piecewise.cli.conform.BenchRecordingCommand;
 import dev.piecewise.cli.conform.ConformCommand;
 import dev.piecewise.cli.view.ViewCommand;
 import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -82,6 +86,12 @@ public final class Piecewise {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Durations::parse)
+        .setExecutionStrategy(
+            parsed -> {
+              CommandLine verb = parsed.asCommandLineList().getLast();
+              verb.setOut(new WatchedOutput(verb.getOut()));
+              return new CommandLine.RunLast().execute(parsed);
+            })
         .setParameterExceptionHandler(
             (mistake, arguments) -> {
               CommandLine verb = mistake.getCommandLine();
@@ -90,17 +100,25 @@ public final class Piecewise {
                 return Exit.BAD_INPUT;
               }
               return end(
-                  verb, Exit.BAD_INPUT, inPlainWords(mistake.getMessage()) + " (see --help).");
+                  verb,
+                  List.of(arguments),
+                  Exit.BAD_INPUT,
+                  inPlainWords(mistake.getMessage()) + " (see --help).");
             })
         .setExecutionExceptionHandler(
-            (failure, verb, _) ->
-                switch (failure) {
-                  case Exit exit -> end(verb, exit.code(), exit.getMessage());
-                  case StartRefused _, BadPatch _ ->
-                      end(verb, Exit.BAD_INPUT, failure.getMessage());
-                  case IOException _ -> end(verb, Exit.FAILED, failure + ".");
-                  default -> throw failure;
-                });
+            (failure, verb, parsed) -> {
+              List<String> words = parsed.originalArgs();
+              return switch (failure) {
+                case Exit exit -> end(verb, words, exit.code(), exit.getMessage());
+                case StartRefused _, BadPatch _ ->
+                    end(verb, words, Exit.BAD_INPUT, failure.getMessage());
+                case IOException _ -> end(verb, words, Exit.FAILED, failure + ".");
+                default -> {
+                  end(verb, words, Exit.FAILED, failure + ".");
+                  throw failure;
+                }
+              };
+            });
   }
 
   /** For two ways of saying one thing, picocli prints its whole grammar, twice. */
@@ -110,8 +128,20 @@ public final class Piecewise {
         : complaint.replaceFirst("^Error: ", "");
   }
 
-  private static int end(CommandLine verb, int code, String sentence) {
+  /**
+   * Under {@code --json}, a verb that has printed no document of its own gets one for its error.
+   */
+  private static int end(CommandLine verb, List<String> words, int code, String sentence) {
     verb.getErr().println("piecewise: " + sentence);
+    if (words.contains("--json") && !(verb.getOut() instanceof WatchedOutput out && out.isUsed())) {
+      var document =
+          new TreeMap<String, Object>(Map.of("error", String.valueOf(sentence), "exit_code", code));
+      if (verb.getCommand() instanceof CheckCommand) {
+        // Scripts go straight to this list.
+        document.put("checks", List.of());
+      }
+      verb.getOut().println(Json.write(document));
+    }
     return code;
   }
 }
