@@ -52,7 +52,7 @@ the write is gone without a word, where before an operator would have seen two r
 - **A replica with no log at all says so when it supports a poll, and a majority of those elects nobody.** It keeps no state, and only withholds elections, so every run
   is still one of the checked protocol. Two erased folders get the same care.
 
-It is a guard, not a promise. It misses a second loss once the first log has begun to refill, or in the middle of an election, or under a deposed leader that does not know.
+[A later fix](bug-03-table-ahead-of-its-log.md) replaced this guard with the durable mark, and [another](bug-01-damage-costs-one-replica.md) made damage cost one replica only. What follows describes the guard as it was. It missed a second loss once the first log has begun to refill, or in the middle of an election, or under a deposed leader that does not know.
 `replication.safety.two-lost-logs` assumes those away and says so. **That check first passed with the rule removed**: in 6,000 random runs the third replica always had the
 commit. Started from states where it lags, it finds the planted bug in about 7,000 runs, counting those that find the states.
 

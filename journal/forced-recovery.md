@@ -58,8 +58,6 @@ the command lists what they are waiting for before it forces the others. What tw
 ## What remains
 
 - The command's own choices have tests on real processes, and no check.
-- No disk may fail during a recovery. The check showed why: if the forced replica loses its log just after its table has skipped, and the others can still elect a leader, that table is ahead for good.
 - A replica that was part-way through a copy has some rows that are newer than its position. If it is the only survivor, those rows stay.
 - If every replica of a split's child is lost in the moment after the parent has given its slots up, that split never ends.
 - A lost node that is in fact running, with a second one, is a majority of the old group. The command can only check that it does not answer.
-- With two logs damaged, the guard that waits for an operator [has known misses](damage.md#two-damaged-disks). A table that is ahead is not noticed then.

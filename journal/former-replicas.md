@@ -36,6 +36,7 @@ cluster would cure that, but we could not prove one safe, and chose the rule tha
 **A group that once had one member.** An independent review restored one folder of a cluster that had grown from one node to three, and read a stale value. The topology did list the replica, but its log named only itself,
 and one node is all the members. The same happened after a recovery that left one survivor. The flag now also says whether the topology has other members, and if so a replica whose log names only itself does not stand.
 The review proposed to compare the two lists in general. That would stop a group after a power cut late in a move, when the log is rightly ahead of the topology. `store.former-sole-member` finds the hole in 6 runs.
+[The epoch of the last move](bug-02-shard-moved-back.md) has since replaced that part of the flag.
 
 **A sole member that gained only one node.** A second review grew a group from one member to two, and restored the first node while the second was down. The exchange lets one node stay silent, so the restored node served stale reads.
 The check had missed it because it always grew the group to three. `store.former-sole-member.pair` finds it in 31 runs. The host of a sole member now waits for every node that may hold replicas.
@@ -66,4 +67,4 @@ The fingerprint covers each entry's epoch and nodes, so a diverged history passe
   spoke only of current replicas, and `status` called a node `up` on any other node's word.
 
 **A wrong guess.** We first wanted to withhold the flag from an incoming replica whose disk dates from an earlier stay on that node. But during a joint configuration that replica is needed
-after a power cut, so one old disk could have stopped a move for good. The promises instead count a damaged node against every shard that it is given before it is `up`.
+after a power cut, so one old disk could have stopped a move for good. The promises instead counted a damaged node against every shard that it was given before it was `up`. That [was not enough](bug-02-shard-moved-back.md).

@@ -1,0 +1,18 @@
+# The old disk of a former sole member took over
+
+**State: partly fixed.**
+
+**How it showed.** A shard grew from one replica to more, and its first node went back to a disk that named only itself. During the move it elected itself, and the old value won for good. After the move it
+did the same if it started first after a power cut, and went on once the others were back.
+
+**Cause.** A sole member is a quorum by itself. It was stopped only by a topology that already showed other members, and only before its first election.
+
+**Fix.** A restarted sole member stands only once every node of a move in progress supports it. Those nodes refuse if their logs or tables show a later commit. [The epoch of the last move](bug-02-shard-moved-back.md)
+also applies to a leader, which steps down when it learns a later one. A host that is asked by a node with a later topology asks back, and so learns it.
+
+**Tests.** `store.former-sole-member.mid-move`, with the trace `sole-member-ignores-its-guests`. The script of the move in progress passes.
+
+**Cost.** If a node that a move is bringing in has died, a restarted sole member waits for it, or for `recover`.
+
+**What remains.** If the old disk knows no other node and starts first, it serves until one of them reaches it. What it acknowledges meanwhile is lost. That is the case which cannot be told from a power
+cut, and its script is among the known issues.
