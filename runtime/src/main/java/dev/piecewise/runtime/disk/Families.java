@@ -14,6 +14,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /**
  * An open RocksDB, with a column family for each machine that has stored something. So each
@@ -39,7 +40,11 @@ final class Families implements AutoCloseable {
       return new Families(folder, options, claim);
     } catch (RocksDBException e) {
       options.close();
-      throw RocksStore.failure(e);
+      if (DiskFault.has(e, Status.Code.Corruption)) {
+        throw RocksStore.failure(e);
+      }
+      // A file that it could not read is often reported as an invalid argument.
+      throw new IOException(e.getMessage(), e);
     } catch (IOException e) {
       options.close();
       throw e;

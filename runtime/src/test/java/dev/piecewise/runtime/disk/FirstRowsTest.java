@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.codec.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,17 @@ class FirstRowsTest {
     assertThatThrownBy(this::open)
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContaining("is not in table format 2");
+  }
+
+  /** RocksDB calls this an invalid argument, as it does a read of {@code CURRENT} that failed. */
+  @Test
+  void aTableThatWillNotOpenIsAFaultThatMayPass() throws Exception {
+    RocksStore.loadLibrary(folder);
+    var options = new RocksOptions(StoreKind.TABLE);
+    options.database.setCreateIfMissing(false);
+
+    assertThatThrownBy(() -> Families.open(folder, options, "test"))
+        .matches(failure -> new StartRefused("No.", failure).mayPass());
   }
 
   private DiskStore open() throws IOException {
