@@ -60,5 +60,4 @@ commit. Started from states where it lags, it finds the planted bug in about 7,0
 
 - Damage to the very last block of a busy log still looks like a torn write. That is an older disk, which is safe, except in a cluster of one.
 - A disk that hangs, and never fails, is only [reported](status.md). To the protocols its node is slow.
-- An unreadable sector counts as a failing disk, not as damage: a passing fault on two nodes must not cost two logs.
 - Nothing salvages the rows of a damaged replica itself.

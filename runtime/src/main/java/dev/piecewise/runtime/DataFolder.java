@@ -40,6 +40,7 @@ final class DataFolder implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
   private static final String LOG = "log";
   private static final String TABLE = "table";
+  private static final String REPLICATED = "replicated";
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
 
   private interface Opener {
@@ -52,20 +53,20 @@ final class DataFolder implements AutoCloseable {
 
   private final Path folder;
   private final Remains remains;
-  private final boolean replicated;
   private final Health health;
   private final Ownership ownership;
   private final Map<Storage, DiskStore> stores = new EnumMap<>(Storage.class);
   private FileChannel lock;
   private Scrubber scrubber;
   private volatile DiskWatchdog watchdog;
+  private volatile boolean replicated;
   private volatile boolean verified;
   private boolean warned;
 
   DataFolder(NodeSettings settings, List<Binding> bindings, Codec codec, Health health) {
     folder = settings.folder;
     remains = new Remains(folder);
-    replicated = settings.replicated;
+    replicated = settings.replicated || Files.exists(folder.resolve(REPLICATED));
     this.health = health;
     ownership = new Ownership(folder, Ownership.ownerOf(settings.id, settings.cluster));
     try {
@@ -73,6 +74,9 @@ final class DataFolder implements AutoCloseable {
       lock();
       ownership.claim(
           Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
+      if (replicated) {
+        remains.examineSuspect();
+      }
       List<Storage> needed = bindings.stream().map(Binding::storage).toList();
       if (needed.contains(Storage.SHARED_LOG)) {
         remains.resume(folder.resolve(LOG));
@@ -102,7 +106,18 @@ final class DataFolder implements AutoCloseable {
   }
 
   private DiskStore open(String name, Opener opener, Salvager salvager) throws IOException {
-    Path store = folder.resolve(name);
+    while (true) {
+      try {
+        return openOrSalvage(folder.resolve(name), opener, salvager);
+      } catch (IOException | UncheckedIOException e) {
+        if (!replicated || !remains.replaceUnreadable(Folders.explain(e))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private DiskStore openOrSalvage(Path store, Opener opener, Salvager salvager) throws IOException {
     Optional<String> reason = replicated ? remains.takeReport(store) : Optional.empty();
     if (reason.isEmpty()) {
       try {
@@ -126,6 +141,17 @@ final class DataFolder implements AutoCloseable {
   private String irreparable(DamagedDisk damage) {
     return "%s is damaged (%s) and no other node has a copy, so it is left as it is: restore it from a backup."
         .formatted(folder, damage.getMessage());
+  }
+
+  /** It is recorded in a file of its own, since a start needs it before it can trust a store. */
+  void noteReplicated() throws IOException {
+    Files.write(folder.resolve(REPLICATED), new byte[0]);
+    Folders.force(folder);
+    replicated = true;
+  }
+
+  boolean isReplicated() {
+    return replicated;
   }
 
   void startMonitoring() {
@@ -243,6 +269,8 @@ final class DataFolder implements AutoCloseable {
     try {
       if (replicated && health.diskFault() instanceof DamagedDisk damage) {
         remains.report(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
+      } else if (replicated && health.diskFault() != null) {
+        remains.suspect(health.diskFault());
       }
     } catch (IOException e) {
       log.warn("Cannot note the damage, so the next start must find it again: {}.", e.toString());

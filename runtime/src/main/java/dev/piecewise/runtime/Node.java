@@ -229,6 +229,16 @@ public final class Node implements AutoCloseable {
     return folder.isVerified();
   }
 
+  /** See {@link NodeSettings#replicated}. */
+  public boolean isReplicated() {
+    return folder.isReplicated();
+  }
+
+  /** Says that other nodes now have copies of all that this one stores, for later starts too. */
+  public void noteReplicated() throws IOException {
+    folder.noteReplicated();
+  }
+
   /** Whether a write to the folder has been waiting for seconds. */
   public boolean isDiskHung() {
     return folder.isHung();

@@ -3,6 +3,7 @@ package dev.piecewise.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.piecewise.runtime.disk.BadSectors;
 import dev.piecewise.runtime.disk.DamagedDisk;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.disk.LogSalvage;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public record Remains(Path folder) {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
   private static final String REPORT = "damage-report";
+  private static final String SUSPECT = "suspect-file";
+  private static final Pattern STORED_FILE =
+      Pattern.compile("log/\\p{XDigit}+\\.log|table/(\\d+\\.sst|MANIFEST-\\d+|CURRENT)");
   private static final String DRAFT = ".draft";
   private static final String SALVAGED = ".salvaged";
 
@@ -58,7 +64,51 @@ public record Remains(Path folder) {
   }
 
   Optional<String> takeReport(Path store) throws IOException {
-    Path file = store.resolve(REPORT);
+    return take(store.resolve(REPORT));
+  }
+
+  /** Has the next start look for bad sectors in the file that a fault names, if it names one. */
+  void suspect(Throwable fault) throws IOException {
+    if (STORED_FILE.matcher(String.valueOf(fault.getMessage())).find()) {
+      Files.writeString(folder.resolve(SUSPECT), fault.getMessage());
+    }
+  }
+
+  void examineSuspect() throws IOException {
+    Optional<String> fault = take(folder.resolve(SUSPECT));
+    if (fault.isPresent()) {
+      replaceUnreadable(fault.get());
+    }
+  }
+
+  /**
+   * If the file that a fault names has bad sectors, sets it aside for a copy that can be read, in
+   * which its store will find damage. Returns whether it did.
+   */
+  boolean replaceUnreadable(String fault) throws IOException {
+    Matcher name = STORED_FILE.matcher(fault);
+    if (!name.find() || !Files.exists(folder.resolve(name.group()))) {
+      return false;
+    }
+    Path file = folder.resolve(name.group());
+    Set<Long> bad = BadSectors.in(file, folder.resolve("owner"));
+    if (bad.isEmpty()) {
+      return false;
+    }
+    Path copy = file.resolveSibling("readable");
+    BadSectors.copy(file, copy, bad);
+    Path place = nextPlace(file.getParent());
+    Folders.create(place);
+    Files.createLink(place.resolve(file.getFileName()), file);
+    Folders.force(place);
+    Files.move(copy, file, ATOMIC_MOVE);
+    Folders.force(file.getParent());
+    log.warn(
+        "Set {} aside in {}, because {} of its pages cannot be read.", file, place, bad.size());
+    return true;
+  }
+
+  private static Optional<String> take(Path file) throws IOException {
     if (!Files.exists(file)) {
       return Optional.empty();
     }

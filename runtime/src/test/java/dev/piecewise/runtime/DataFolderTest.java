@@ -4,6 +4,7 @@ import static dev.piecewise.runtime.Puppet.ON_LOOP;
 import static dev.piecewise.runtime.Puppet.ON_STORAGE;
 import static dev.piecewise.runtime.Stage.ask;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -109,6 +110,25 @@ class DataFolderTest {
   }
 
   @Test
+  void aFileThatAStartCanNeverReadIsSetAside() throws Exception {
+    makeUnreadable(data.resolve("table/CURRENT"));
+    assertThat(emptied()).isEmpty();
+    assertThat(data.resolve("table.damaged-1/CURRENT")).isSymbolicLink();
+  }
+
+  @Test
+  void aFileThatTheScrubCanNeverReadBecomesDamageToOneDisk() throws Exception {
+    Path file = fileWith(valueOf(TABLE_B, FIRST), "table");
+    try (var _ = start()) {
+      makeUnreadable(file);
+      awaitFailureIf(true);
+    }
+    assertThat(emptied()).containsExactly(TABLE_B);
+    assertThat(data.resolve("table.damaged-1").resolve(file.getFileName())).isSymbolicLink();
+    assertThat(data.resolve("table.damaged-2").resolve(file.getFileName())).isRegularFile();
+  }
+
+  @Test
   void aFlippedBitInTheFilesThatAllTablesShareCostsNothing() throws Exception {
     var random = new Random(1);
     for (int run = 0; run < 8; run++) {
@@ -155,6 +175,11 @@ class DataFolderTest {
         .isInstanceOf(StartRefused.class)
         .hasMessageContaining("belongs to node 0 of cluster other");
     assertThat(contentsOf(store)).isEqualTo(before);
+  }
+
+  /** Every read of a folder fails, as that of a bad sector does. */
+  private void makeUnreadable(Path file) throws IOException {
+    Files.move(Files.createSymbolicLink(folder.resolve("link"), folder), file, ATOMIC_MOVE);
   }
 
   private NodeSettings settings() {

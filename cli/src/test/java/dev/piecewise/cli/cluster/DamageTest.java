@@ -164,6 +164,17 @@ class DamageTest {
   }
 
   @Test
+  void theFirstNodeOfAClusterThatHasGrownRepairsItself() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1, "--balance-after", "1")) {
+      cluster.run("add", 2);
+      cluster.await("it has grown", status -> status.shards().getFirst().replicas().size() == 3);
+      cluster.awaitHealthy();
+      flipAll(cluster.data(0), ".log");
+      awaitRepair(cluster, 0, "log");
+    }
+  }
+
+  @Test
   void theOnlyCopyIsLeftAsItIs() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {
       try (var client = cluster.connect(0)) {

@@ -138,6 +138,8 @@ final class RocksFiles {
       if (manifest.equals(currentManifest(folder, reader))) {
         throw DamagedDisk.inTable(manifest + " is missing", e);
       }
+    } catch (IOException e) {
+      throw BadSectors.naming(manifest, e);
     }
   }
 
@@ -151,6 +153,8 @@ final class RocksFiles {
       return folder.resolve(line.strip());
     } catch (NoSuchFileException e) {
       throw DamagedDisk.inTable(file + " is missing", e);
+    } catch (IOException e) {
+      throw BadSectors.naming(file, e);
     }
   }
 

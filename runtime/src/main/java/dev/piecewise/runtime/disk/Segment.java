@@ -58,6 +58,7 @@ final class Segment {
   record Stored(
       long start, long end, long oldestNeeded, List<ByteBuffer> intact, Set<String> lost) {}
 
+  private final Path path;
   private final FileChannel file;
   private final long sequence;
   private final long salt;
@@ -75,7 +76,9 @@ final class Segment {
 
   private Set<String> lastOwners = Set.of();
 
-  private Segment(FileChannel file, long sequence, long salt, long previousEnd, String claim) {
+  private Segment(
+      Path path, FileChannel file, long sequence, long salt, long previousEnd, String claim) {
+    this.path = path;
     this.file = file;
     this.sequence = sequence;
     this.salt = salt;
@@ -83,11 +86,11 @@ final class Segment {
     this.claim = claim;
   }
 
-  /** Makes a new or used file into an empty segment, durably. */
-  static Segment format(Path path, long sequence, long previousEnd, String claim)
+  /** Makes a new or used file into an empty segment, durably. It is to be moved to a path. */
+  static Segment format(Path spare, Path path, long sequence, long previousEnd, String claim)
       throws IOException {
-    FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
-    var segment = new Segment(file, sequence, salts.nextLong(), previousEnd, claim);
+    FileChannel file = FileChannel.open(spare, CREATE, READ, WRITE);
+    var segment = new Segment(path, file, sequence, salts.nextLong(), previousEnd, claim);
     try {
       segment.write(ByteBuffer.wrap(segment.headerPage()), 0);
       segment.force();
@@ -115,7 +118,7 @@ final class Segment {
     FileChannel file = FileChannel.open(path, READ, WRITE);
     try {
       for (int at : new int[] {0, SECOND_HEADER_AT}) {
-        Segment segment = parse(path, file, read(file, at, SECOND_HEADER_AT));
+        Segment segment = parse(path, file, read(path, file, at, SECOND_HEADER_AT));
         if (segment != null) {
           return segment;
         }
@@ -146,11 +149,11 @@ final class Segment {
       return null;
     }
     String claim = new String(header.array(), from, length, UTF_8);
-    return new Segment(file, header.getLong(), header.getLong(), header.getLong(), claim);
+    return new Segment(path, file, header.getLong(), header.getLong(), header.getLong(), claim);
   }
 
   boolean hasBothHeaders() throws IOException {
-    ByteBuffer page = read(file, 0, PAGE_BYTES);
+    ByteBuffer page = read(path, file, 0, PAGE_BYTES);
     return page != null && Arrays.equals(page.array(), headerPage());
   }
 
@@ -177,7 +180,7 @@ final class Segment {
   }
 
   private byte[] wholeBlockAt(long start) throws IOException {
-    int size = sizeOf(read(file, start, BLOCK_HEADER_BYTES), start);
+    int size = sizeOf(read(path, file, start, BLOCK_HEADER_BYTES), start);
     if (size == 0 || size > file.size() - start) {
       return null;
     }
@@ -223,7 +226,7 @@ final class Segment {
    */
   Stored readDamaged() throws IOException {
     long fileSize = file.size();
-    ByteBuffer header = read(file, end, BLOCK_HEADER_BYTES);
+    ByteBuffer header = read(path, file, end, BLOCK_HEADER_BYTES);
     if (sizeOf(header, end) > 0) {
       int length = BLOCK_HEADER_BYTES + header.getInt(LENGTH_AT);
       byte[] block = length <= fileSize - end ? read(end, length).array() : null;
@@ -343,7 +346,7 @@ final class Segment {
   }
 
   ByteBuffer read(long position, int length) throws IOException {
-    ByteBuffer bytes = read(file, position, length);
+    ByteBuffer bytes = read(path, file, position, length);
     if (bytes == null) {
       throw new DamagedDisk("log segment " + sequence + " has been cut short");
     }
@@ -375,12 +378,17 @@ final class Segment {
   }
 
   /** Null if the file ends too soon. */
-  private static ByteBuffer read(FileChannel file, long position, int length) throws IOException {
+  private static ByteBuffer read(Path path, FileChannel file, long position, int length)
+      throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
-    while (bytes.hasRemaining()) {
-      if (file.read(bytes, position + bytes.position()) < 0) {
-        return null;
+    try {
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, position + bytes.position()) < 0) {
+          return null;
+        }
       }
+    } catch (IOException e) {
+      throw BadSectors.naming(path, e);
     }
     return bytes.flip();
   }

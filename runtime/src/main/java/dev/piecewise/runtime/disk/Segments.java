@@ -197,7 +197,9 @@ final class Segments {
     if (!spares.remove(path) && !spares.isEmpty() && !Files.isRegularFile(path)) {
       path = spares.remove();
     }
-    Segment segment = Segment.format(path, sequence, previous == null ? 0 : previous.end(), claim);
+    Segment segment =
+        Segment.format(
+            path, pathOf(sequence, LIVE), sequence, previous == null ? 0 : previous.end(), claim);
     try {
       if (first != null) {
         first.writeTo(segment, oldest().sequence());

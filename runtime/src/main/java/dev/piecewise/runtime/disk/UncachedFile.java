@@ -18,6 +18,7 @@ import java.util.function.IntConsumer;
 final class UncachedFile extends InputStream {
   private static final int CHUNK_BYTES = 256 << 10;
 
+  private final Path path;
   private final FileChannel file;
   private final ByteBuffer chunk;
   private final IntConsumer onRead;
@@ -25,6 +26,7 @@ final class UncachedFile extends InputStream {
 
   /** The buffer is from {@link #newBuffer}. It is told the size of each read, and may block. */
   UncachedFile(Path path, ByteBuffer buffer, IntConsumer onRead) throws IOException {
+    this.path = path;
     this.file = open(path, READ);
     this.chunk = buffer.limit(0);
     this.onRead = onRead;
@@ -69,7 +71,11 @@ final class UncachedFile extends InputStream {
   private boolean hasMore() throws IOException {
     if (!chunk.hasRemaining() && !ended) {
       long left = file.size() - file.position();
-      file.read(chunk.clear().limit(CHUNK_BYTES));
+      try {
+        file.read(chunk.clear().limit(CHUNK_BYTES));
+      } catch (IOException e) {
+        throw BadSectors.naming(path, e);
+      }
       // Nothing may be read from beyond a part of a block, even if the file has grown since.
       ended = left <= chunk.position() || chunk.position() % Segment.PAGE_BYTES != 0;
       onRead.accept(chunk.flip().remaining());

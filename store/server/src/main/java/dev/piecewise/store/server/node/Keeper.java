@@ -99,6 +99,7 @@ public final class Keeper {
     var remains = new Remains(folder);
     try {
       node.noteWork();
+      node.noteGrowth();
       if (!announced && !remains.list().isEmpty() && node.hasRecovered()) {
         remains.announce();
         announced = true;

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -154,6 +155,24 @@ public final class StoreNode implements AutoCloseable {
 
   void noteWork() throws IOException {
     Rehearsal.noteWork(folder, node.marks().getOrDefault("coordinated", 0L));
+  }
+
+  /** A cluster that began with one node may have grown since this node's description was made. */
+  void noteGrowth() throws IOException {
+    if (!node.isReplicated() && sharesEveryGroup()) {
+      node.noteReplicated();
+    }
+  }
+
+  private boolean sharesEveryGroup() {
+    return node.inspect(Post.HOST.at(node.id()), Host.class, host -> host.status().chart().groups())
+        .thenApply(
+            groups ->
+                !groups.isEmpty()
+                    && groups.stream().noneMatch(it -> it.members().equals(List.of(node.id()))))
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> false)
+        .join();
   }
 
   /** False too if it cannot say, having failed. */
