@@ -14,6 +14,9 @@ final class Copy {
   /** Reminds that the next burst of chunks may begin. */
   record BurstDue() {}
 
+  /** How far a copy had come when it was given up. It holds until the table next changes. */
+  record Progress(Bytes next, long position) {}
+
   private final TableSettings settings;
   private final int source;
   private final long atLeast;
@@ -71,6 +74,20 @@ final class Copy {
     context.cancel(new Overdue());
     table.skipTo(position, context.disk());
     return true;
+  }
+
+  /** Null if no chunk has come. */
+  Progress progress() {
+    return next.equals(Bytes.EMPTY) ? null : new Progress(next, position);
+  }
+
+  /** Keeps the chunks of an earlier copy, if this one would take every one of them. */
+  void resume(Progress earlier, Context context) {
+    if (earlier != null && earlier.position() >= atLeast) {
+      context.mark("table copy resumed");
+      next = earlier.next();
+      position = earlier.position();
+    }
   }
 
   void onBurstDue(Context context) {

@@ -43,6 +43,9 @@ public final class TableReplica implements Machine<Object> {
   /** Null unless chunks are awaited. The log is silent meanwhile. */
   private Copy copy;
 
+  /** Null unless a copy was given up, and the table has not changed since. */
+  private Copy.Progress abandoned;
+
   /** From {@link Log.Closing} on, it only waits to be erased. */
   private boolean closing;
 
@@ -98,6 +101,7 @@ public final class TableReplica implements Machine<Object> {
       case Saver.Reminder saving -> saver.remind(saving, table.position(), context);
       case Copy.Overdue() when copy.isHopeless() -> {
         context.mark("table copy given up");
+        abandoned = copy.progress();
         endCopy(context);
       }
       case Copy.Overdue() -> copy.ask(context);
@@ -121,18 +125,22 @@ public final class TableReplica implements Machine<Object> {
       case Log.MembersChanged changed -> reign.membersChanged(changed.members(), context);
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
+        abandoned = null;
         table.skipTo(position, context.disk());
         context.disk().sync(new ReadyToOpen());
       }
       case Log.Fetch(int source, long atLeast) -> {
         Require.ofSender(reign == null, "a leader has nothing to fetch");
         copy = new Copy(settings, source, Math.max(atLeast, table.position()));
+        copy.resume(abandoned, context);
+        abandoned = null;
         copy.ask(context);
       }
     }
   }
 
   private void apply(long position, Batch batch, Context context) {
+    abandoned = null;
     table.apply(position, batch, context.disk());
     if (reign != null) {
       reign.applied(context);

@@ -40,6 +40,11 @@ final class DrivenReplica implements Context, Disk {
     return settle();
   }
 
+  List<Object> remind(Object reminder) {
+    replica.remind(reminder, this);
+    return settle();
+  }
+
   List<Object> apply(Disk.Change... changes) {
     return receive(new Log.Apply(replica.status().applied() + 1, new Batch(List.of(changes))));
   }

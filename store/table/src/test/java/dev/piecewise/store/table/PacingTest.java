@@ -48,6 +48,50 @@ class PacingTest {
     assertThat(copier.rows()).isEqualTo(source.rows());
   }
 
+  /** A slow disk makes its node drop chunks, so every attempt may be given up after a few. */
+  @Test
+  void aCopyThatIsGivenUpAfterEachChunkStillEnds() {
+    var copier = new DrivenReplica(1, SETTINGS);
+    fillWithChunks(5);
+    List<Object> said = List.of();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      said = takeOneChunk(copier, 5);
+    }
+    assertThat(said).containsExactly(new Log.Open(5));
+    assertThat(copier.rows()).isEqualTo(source.rows());
+  }
+
+  @Test
+  void aCopyBeginsAgainIfItsChunksAreTooOldOrItsTableHasChanged() {
+    var copier = new DrivenReplica(1, SETTINGS);
+    fillWithChunks(5);
+    takeOneChunk(copier, 5);
+    copier.apply(new Disk.Put(Bytes.ofLong(0), new Large(1)));
+    assertThat(copier.receive(new Log.Fetch(0, 5)))
+        .containsExactly(new Copying.Want(1, Bytes.EMPTY, 5));
+
+    var other = new DrivenReplica(2, SETTINGS);
+    takeOneChunk(other, 5);
+    assertThat(other.receive(new Log.Fetch(0, 6)))
+        .containsExactly(new Copying.Want(2, Bytes.EMPTY, 6));
+  }
+
+  private void fillWithChunks(int chunks) {
+    for (int row = 0; row < chunks; row++) {
+      source.apply(new Disk.Put(Bytes.ofLong(row), new Large(CHUNK_BYTES)));
+    }
+  }
+
+  /** Returns what the copier says once its copy has ended, or has been given up. */
+  private List<Object> takeOneChunk(DrivenReplica copier, long atLeast) {
+    Object want = copier.receive(new Log.Fetch(0, atLeast)).getFirst();
+    List<Object> said = copier.receive(source.receive(want).getFirst());
+    while (said.getFirst() instanceof Copying.Want) {
+      said = copier.remind(new Copy.Overdue());
+    }
+    return said;
+  }
+
   @Test
   void aChunkOfOneLargeRowReadsOnlyThatRowAndTheNext() {
     for (int row = 0; row < 100; row++) {

@@ -74,7 +74,7 @@ public final class TableChecks implements Suite {
         safety("table.safety.deep", THREE, BUSY, 2)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
-            .reachesMark("table copied", "table copy given up")
+            .reachesMark("table copied", "table copy given up", "table copy resumed")
             .search(Search.deep(LARGE, 10_000, 400)),
         progress("table.progress.copies", TWO, TWO_WRITES, RealTables.tiny(2))
             .reachesMark("table copied")
