@@ -1,14 +1,15 @@
 package dev.piecewise.cli.cluster;
 
-import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
+import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +29,9 @@ import java.util.stream.Stream;
  */
 final class ForcedRecovery {
   private static final Duration SILENCE = Duration.ofSeconds(10);
-  private static final Duration PAUSE = Duration.ofMillis(200);
+  static final Duration PAUSE = Duration.ofMillis(200);
+
+  private static final Duration ONE_TRY = Duration.ofSeconds(5);
 
   /** A group is forced only once it has had this long to elect a leader by itself. */
   private static final Duration FAIR_TRY = Duration.ofSeconds(5);
@@ -56,6 +59,7 @@ final class ForcedRecovery {
   }
 
   private final Survey cluster;
+  private final Secret secret;
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
@@ -71,9 +75,14 @@ final class ForcedRecovery {
    */
   private boolean lossDeclared;
 
+  /** The declaration that has had no outcome yet, or null. */
+  private Petition removal;
+
   /** The survivors are the nodes that answered the survey. */
-  ForcedRecovery(Survey cluster, List<Integer> lost, Instant deadline, Listener listener) {
+  ForcedRecovery(
+      Survey cluster, Secret secret, List<Integer> lost, Instant deadline, Listener listener) {
     this.cluster = cluster;
+    this.secret = secret;
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
@@ -94,6 +103,7 @@ final class ForcedRecovery {
   private Optional<String> round() throws InterruptedException {
     for (int node : cluster.reports().keySet()) {
       states.put(node, ask(node, List.of("LOST"), lost));
+      requireUnheard(states.get(node));
     }
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
@@ -110,15 +120,37 @@ final class ForcedRecovery {
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      var removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList());
-      Petition.requireDone(removal.put(cluster, Duration.between(Instant.now(), deadline)));
-      lossDeclared = true;
+      declareLoss();
       return Optional.of("the lost nodes to be removed");
     }
     recoverShards(leaderless);
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /** Once a node is removed, nothing that it says counts. */
+  private void requireUnheard(RecoveryState state) {
+    for (int node : lost) {
+      if (state.heard().contains(node) && !state.removed().contains(node)) {
+        throw new Exit(
+            Exit.FAILED,
+            "node " + node + " has begun to speak again, so it is not lost. See status.");
+      }
+    }
+  }
+
+  /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
+  private void declareLoss() throws InterruptedException {
+    if (removal == null) {
+      removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList(), secret);
+    }
+    Ruling ruling = removal.put(cluster, ONE_TRY);
+    if (ruling.result() != Ruling.State.PENDING) {
+      Petition.requireDone(ruling);
+      lossDeclared = true;
+      removal = null;
+    }
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -193,14 +225,17 @@ final class ForcedRecovery {
     listener.forcing(new Forced(group, from, survivors.nodes(), survivors.loss()));
     // An earlier recovery may be known only to folders that are not here. The clock orders the two.
     long highest = Math.max(survivors.highestNumber(), System.currentTimeMillis() << CLOCK_SHIFT);
-    ask(from, List.of("FORCE", group, highest), survivors.nodes());
+    ask(
+        from,
+        List.of(survivors.needsSalvage() ? "SALVAGE" : "FORCE", group, highest),
+        survivors.nodes());
     leaderlessSince.remove(group);
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
     var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
     Stream.concat(step.stream(), nodes.stream()).forEach(word -> command.add(word.toString()));
-    try (var client = new Client(cluster.config().node(node).client().resolve(), SILENCE)) {
+    try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
         return Json.read(json, RecoveryState.class);

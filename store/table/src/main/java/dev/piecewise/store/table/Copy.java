@@ -15,7 +15,7 @@ final class Copy {
   record BurstDue() {}
 
   /** How far a copy had come when it was given up. It holds until the table next changes. */
-  record Progress(Bytes next, long position) {}
+  record Progress(Bytes next, long position, long stamp) {}
 
   private final TableSettings settings;
   private final int source;
@@ -28,6 +28,9 @@ final class Copy {
    * The least position of any chunk so far. The source may restart, so it need not be the first.
    */
   private long position = Long.MAX_VALUE;
+
+  /** The stamp of the command at that position. */
+  private long stamp;
 
   private int attempts;
 
@@ -65,6 +68,7 @@ final class Copy {
     position = Math.min(position, chunk.position());
     attempts = 0;
     table.replaceRange(chunk, context.disk());
+    stamp = chunk.position() == position ? chunk.stamp() : stamp;
     if (!next.equals(Table.END)) {
       chunk.rows().forEach(row -> burstBytes += Sizes.of(row.key(), row.value()));
       askOrWait(context);
@@ -72,13 +76,13 @@ final class Copy {
     }
     Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
-    table.skipTo(position, context.disk());
+    table.skipTo(position, stamp, context.disk());
     return true;
   }
 
   /** Null if no chunk has come. */
   Progress progress() {
-    return next.equals(Bytes.EMPTY) ? null : new Progress(next, position);
+    return next.equals(Bytes.EMPTY) ? null : new Progress(next, position, stamp);
   }
 
   /** Keeps the chunks of an earlier copy, if this one would take every one of them. */
@@ -87,6 +91,7 @@ final class Copy {
       context.mark("table copy resumed");
       next = earlier.next();
       position = earlier.position();
+      stamp = earlier.stamp();
     }
   }
 
