@@ -65,9 +65,9 @@ class PacingTest {
   void aResumedCopyStandsAtThePositionAndStampOfItsOldestChunk() {
     var copier = new DrivenReplica(1, SETTINGS);
     fillWithChunks(2);
-    source.receive(new Log.Apply(3, new Batch(List.of(), 7)));
+    source.receive(new Log.Apply(3, new Batch(List.of(), 0, 7)));
     takeOneChunk(copier, 2);
-    source.receive(new Log.Apply(4, new Batch(List.of(), 8)));
+    source.receive(new Log.Apply(4, new Batch(List.of(), 0, 8)));
     assertThat(takeOneChunk(copier, 2)).containsExactly(new Log.Open(3, 7));
   }
 
