@@ -44,6 +44,8 @@ final class ForcedRecovery {
     /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
     NONE_EXPECTED,
     LATEST_WRITES,
+    /** Its only survivor was part of the way through a copy. */
+    PARTS_OF_WRITES,
     EVERYTHING
   }
 

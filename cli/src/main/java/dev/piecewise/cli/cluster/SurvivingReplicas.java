@@ -32,7 +32,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /** Whether a restart must give up entries that follow a gap. */
   boolean needsSalvage() {
-    return hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole);
+    return hasLostItsTables() || best().filter(log -> !log.whole()).isPresent();
   }
 
   /** The position up to which a replica has every command. */
@@ -58,7 +58,23 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
    * furthest without a gap.
    */
   Optional<ReplicaLog> best() {
-    if (needsSalvage()) {
+    List<ReplicaLog> exact = logs.stream().filter(log -> !isTorn(log)).toList();
+    Optional<ReplicaLog> furthest = furthest();
+    return furthest.filter(SurvivingReplicas::isTorn).isEmpty()
+        ? furthest
+        : new SurvivingReplicas(group, exact)
+            .furthest()
+            .filter(log -> reach(log) > 0)
+            .or(() -> furthest);
+  }
+
+  /** Whether it has copied rows that its log does not reach. Only the last resort may be such. */
+  private static boolean isTorn(ReplicaLog log) {
+    return reach(log) < log.exactFrom();
+  }
+
+  private Optional<ReplicaLog> furthest() {
+    if (hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole)) {
       return logs.stream().max(Comparator.comparing(SurvivingReplicas::reach));
     }
     List<ReplicaLog> whole = logs.stream().filter(ReplicaLog::whole).toList();
@@ -86,8 +102,11 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   }
 
   ForcedRecovery.Loss loss() {
-    if (!hasLostItsTables()
-        && isMajority(log -> log.whole() && !log.incomplete() && log.lastIndex() > 0)) {
+    if (best().filter(SurvivingReplicas::isTorn).isPresent()) {
+      return ForcedRecovery.Loss.PARTS_OF_WRITES;
+    } else if (!hasLostItsTables()
+        && isMajority(
+            log -> log.whole() && !isTorn(log) && !log.incomplete() && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;
     }
     return best()

@@ -5,15 +5,17 @@ import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static dev.piecewise.cli.cluster.PlacementTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryState;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -270,17 +272,21 @@ class RecoverTest {
   @ValueSource(booleans = {false, true})
   void recoveryEndsThoughTheLatestTablesAreLost(boolean thirdToo) throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1, "--save-every=1")) {
+      write(cluster, 0);
       if (!thirdToo) {
-        write(cluster, 0);
         cluster.kill(2);
       }
       try (var client = cluster.connect(0)) {
-        cluster.await(
-            "the logs are cut",
-            _ -> {
-              setMany(client);
-              return cluster.marks("log truncated", 0) > 3 && cluster.marks("log truncated", 1) > 3;
-            });
+        // More than node 2 can have logged.
+        long beyond = shardLog(cluster, 0).stored() + shardLog(cluster, 1).stored();
+        var end = Instant.now().plus(TestCluster.PATIENCE.multipliedBy(2));
+        while (Math.min(shardLog(cluster, 0).forgotten(), shardLog(cluster, 1).forgotten())
+            <= beyond) {
+          assertThat(Instant.now()).as("the logs are cut").isBefore(end);
+          for (int key = 0; key < 100; key++) {
+            insist(client, "SET", "filler" + key, "x".repeat(1 << 16));
+          }
+        }
       }
       cluster.killAll();
       for (int node : thirdToo ? List.of(0, 1, 2) : List.of(0, 1)) {
@@ -335,13 +341,13 @@ class RecoverTest {
     }
   }
 
-  private static void setMany(Client client) {
-    try {
-      for (int key = 0; key < 100; key++) {
-        insist(client, "SET", "filler" + key, "x".repeat(1 << 16));
-      }
-    } catch (Exception failure) {
-      throw new AssertionError(failure);
+  private static RecoveryState.ReplicaLog shardLog(TestCluster cluster, int node) throws Exception {
+    try (var operator = cluster.connectAsOperator(node)) {
+      var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "LOST");
+      return Json.read(state.text(), RecoveryState.class).replicas().stream()
+          .filter(log -> log.group() == 0)
+          .findFirst()
+          .orElseThrow();
     }
   }
 

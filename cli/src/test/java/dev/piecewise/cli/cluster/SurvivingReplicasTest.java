@@ -31,6 +31,22 @@ class SurvivingReplicasTest {
     assertThat(survivors(NEW, List.of()).loss()).isEqualTo(Loss.LATEST_WRITES);
   }
 
+  @Test
+  void aReplicaInTheMiddleOfACopyIsOnlyTheLastResort() {
+    var torn =
+        new ReplicaLog(
+            0, 0, 1, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
+    var hosts = new GroupHosts(0, OLD);
+
+    var alone = new SurvivingReplicas(hosts, List.of(torn));
+    assertThat(alone.best()).contains(torn);
+    assertThat(alone.loss()).isEqualTo(Loss.PARTS_OF_WRITES);
+
+    var beside = new SurvivingReplicas(hosts, List.of(torn, log(1, 8, OLD, List.of())));
+    assertThat(beside.best().orElseThrow().node()).isOne();
+    assertThat(beside.loss()).isEqualTo(Loss.LATEST_WRITES);
+  }
+
   /** Only node 0 has the latest entry, which names these members. */
   private static SurvivingReplicas survivors(List<Integer> voters, List<Integer> outgoing) {
     return new SurvivingReplicas(
@@ -41,6 +57,6 @@ class SurvivingReplicasTest {
 
   private static ReplicaLog log(int node, long last, List<Integer> voters, List<Integer> outgoing) {
     return new ReplicaLog(
-        0, node, 1, false, false, true, false, false, voters, outgoing, 1, last, 0, 5, 5);
+        0, node, 1, false, false, true, false, false, voters, outgoing, 1, last, 0, 5, 5, 0);
   }
 }

@@ -16,7 +16,8 @@ import java.util.List;
  *
  * <p>The table is then empty, or holds part of a copy. That is no snapshot of any moment: its
  * undecided attempts may not fit its rows, and a large value may lack its body. So the attempts and
- * those values are deleted, and the other keys are kept and counted.
+ * those values are deleted, and the other keys are kept and counted. A table that is {@linkplain
+ * Table.Torn torn} is mended in the same way.
  */
 final class Adoption {
   private final Desk desk;
@@ -24,6 +25,9 @@ final class Adoption {
 
   /** Null unless the slots' rows are being counted. */
   private Span slots;
+
+  /** Whether the shard owns those slots already. */
+  private boolean mending;
 
   private long keys;
 
@@ -41,9 +45,18 @@ final class Adoption {
 
   void begin(Span adopted, Context context) {
     if (!isUnderWay() && !desk.estate.ownsAny()) {
-      slots = adopted;
-      scanFrom(RowKeys.dataFrom(Cursors.startOf(slots.first())), context);
+      count(adopted, context);
     }
+  }
+
+  void mend(Context context) {
+    mending = true;
+    count(desk.estate.heldSlots(), context);
+  }
+
+  private void count(Span counted, Context context) {
+    slots = counted;
+    scanFrom(RowKeys.dataFrom(Cursors.startOf(slots.first())), context);
   }
 
   /** Returns whether the table is about to own slots, so that the leader must recover from it. */
@@ -82,16 +95,27 @@ final class Adoption {
   }
 
   private void finish(Context context) {
+    if (mending) {
+      // The votes stay, so that no other shard decides an attempt differently.
+      context.mark("mended a torn table");
+      desk.outbox.deleteRange(RowKeys.UNDECIDED_FROM, RowKeys.UNDECIDED_TO);
+      desk.outbox.delete(Table.TORN);
+    } else {
+      takeSlots(context);
+    }
+    desk.outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
+    desk.outbox.flush(context);
+    slots = null;
+  }
+
+  private void takeSlots(Context context) {
     Require.that(!desk.estate.ownsAny(), "no parcel is taken during an adoption");
     context.mark("adopted slots");
     for (Span others : Span.ALL.without(slots)) {
       RowKeys.ownedWith(others).forEach(rows -> desk.outbox.deleteRange(rows.from(), rows.to()));
     }
     desk.outbox.deleteRange(RowKeys.ATTEMPTS.from(), RowKeys.ATTEMPTS.to());
-    desk.outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
     desk.outbox.put(RowKeys.DEED, Stored.Deed.to(slots));
-    desk.outbox.flush(context);
-    slots = null;
   }
 
   private void scanFrom(Bytes row, Context context) {

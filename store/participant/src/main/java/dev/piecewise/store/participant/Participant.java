@@ -178,6 +178,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
+      case Table.Torn _ -> reign.onTorn();
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
       case Table.MembersChanged changed -> reign.membersChanged(changed.epoch(), context);

@@ -38,6 +38,9 @@ final class Reign {
   /** Empty if ids are kept for ever. */
   private final Optional<Aging> aging;
 
+  /** Whether the table must be mended before anything is recovered from it. */
+  private boolean torn;
+
   private boolean undecidedScanned;
   private int recoveriesLeft;
   private boolean batchesDue;
@@ -62,6 +65,10 @@ final class Reign {
 
   void begin(Context context) {
     firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
+  }
+
+  void onTorn() {
+    torn = true;
   }
 
   /** Whether it owns slots, and holds every lock again that earlier leaders granted. */
@@ -420,6 +427,14 @@ final class Reign {
   }
 
   private void recoverUndecided(List<Disk.Row> rows, Context context) {
+    if (torn) {
+      torn = false;
+      if (desk.estate.ownsAny()) {
+        adoption.mend(context);
+        return;
+      }
+      desk.outbox.delete(Table.TORN);
+    }
     undecidedScanned = true;
     if (!desk.estate.ownsAny()) {
       return;

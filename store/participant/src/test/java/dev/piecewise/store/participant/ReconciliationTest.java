@@ -161,6 +161,32 @@ class ReconciliationTest {
     assertThat(read(large.getLast())).isEqualTo(value(null));
   }
 
+  /** The rows of keys were copied after the debit had committed, and the rest are from before. */
+  @Test
+  void aTornTableIsMendedBeforeItServes() {
+    Bytes payer = KEYS.getFirst();
+    found(3, Map.of(payer, Cell.ABSENT.holding(Bytes.of("1"))));
+    Bytes large = Bytes.of("{b}large");
+    store.run(new Op.Set(large, Bytes.of("x".repeat(2_000))));
+    store.transact(List.of(Part.of(new Op.Add(payer, -1, 0)), add(1)), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(15));
+    var torn = new TreeMap<>(store.tables.getFirst().rows);
+    assertThat(torn).containsKey(RowKeys.undecided(0));
+    store.run(new Op.Set(large, Bytes.of("x".repeat(9_000))));
+    pass(1);
+    for (Bytes row : List.of(RowKeys.data(payer), RowKeys.bodyOf(RowKeys.data(large)))) {
+      torn.put(row, store.tables.getFirst().rows.get(row));
+    }
+    torn.put(Table.TORN, true);
+
+    rollBack(0, torn);
+
+    assertThat(read(payer)).isEqualTo(value("0"));
+    assertThat(read(large)).isEqualTo(value(null));
+    assertThat(census(0)).isOne();
+    assertThat(store.tables.getFirst().rows).doesNotContainKey(Table.TORN);
+  }
+
   private void found(int shards, Map<Bytes, Cell> cells) {
     store = new SimulatedStore(shards, cells, SETTINGS);
     int follower = Simulation.FIRST_FOLLOWER;

@@ -55,6 +55,9 @@ final class SteadyTable implements Machine<Object> {
   @Override
   public void start(Context context) {
     reply(new Table.Lead(1), context);
+    if (rows.containsKey(Table.TORN)) {
+      reply(new Table.Torn(1), context);
+    }
   }
 
   @Override

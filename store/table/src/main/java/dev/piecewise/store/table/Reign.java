@@ -34,6 +34,9 @@ final class Reign {
     // Incarnations are random. The factors keep reigns apart where they are small numbers too.
     stamp = (context.incarnation() * 101 + context.self().node()) * 101 + number;
     reply(new Table.Lead(number), context);
+    if (context.disk().get(Table.TORN) != null) {
+      reply(new Table.Torn(number), context);
+    }
     ask(new Log.Confirm(number, PROOF), context);
   }
 

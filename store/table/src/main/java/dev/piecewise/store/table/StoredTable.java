@@ -25,6 +25,9 @@ public final class StoredTable {
   /** Holds the stamp of the command at that position, by which logs are compared with the table. */
   private static final Bytes STAMP_KEY = Table.END.concat(Bytes.of("stamp"));
 
+  /** Holds the latest position of any copied rows. Before that, the table is not exact. */
+  private static final Bytes COPIED_KEY = Table.END.concat(Bytes.of("copied"));
+
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
 
   /** Values may be a megabyte each, and their sizes are unknown until they are read. */
@@ -32,6 +35,7 @@ public final class StoredTable {
 
   private long position;
   private long stamp;
+  private long exactFrom;
 
   long position() {
     return position;
@@ -41,7 +45,12 @@ public final class StoredTable {
     return stamp;
   }
 
+  long exactFrom() {
+    return exactFrom;
+  }
+
   void recover(Disk disk) {
+    exactFrom = disk.get(COPIED_KEY) instanceof Long stored ? stored : 0;
     stamp = disk.get(STAMP_KEY) instanceof Long stored ? stored : Log.NO_STAMP;
     position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
   }
@@ -122,6 +131,10 @@ public final class StoredTable {
   void replaceRange(Copying.Chunk chunk, Disk disk) {
     Require.that(chunk.position() >= position, "rows never fall behind the position");
     var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 1);
+    if (chunk.position() > exactFrom) {
+      exactFrom = chunk.position();
+      changes.add(new Disk.Put(COPIED_KEY, exactFrom));
+    }
     changes.add(new Disk.DeleteRange(chunk.from(), chunk.to()));
     chunk.rows().forEach(row -> changes.add(new Disk.Put(row.key(), row.value())));
     disk.write(changes);
@@ -131,6 +144,15 @@ public final class StoredTable {
     disk.write(List.of(new Disk.DeleteRange(Bytes.EMPTY, Table.END.concat(Table.END))));
     position = 0;
     stamp = Log.NO_STAMP;
+    exactFrom = 0;
+  }
+
+  /** The log starts anew, so the commands that rows may be waiting for will never come. */
+  void restartAt(long next, Disk disk) {
+    if (position < exactFrom) {
+      disk.put(Table.TORN, true);
+    }
+    skipTo(next, Log.NO_STAMP, disk);
   }
 
   /**

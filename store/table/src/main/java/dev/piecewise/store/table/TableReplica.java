@@ -22,8 +22,13 @@ public final class TableReplica implements Machine<Object> {
   /** The types that it stores or hands to the log, besides its client's values. */
   public static final List<Class<?>> VALUE_TYPES = List.of(Batch.class);
 
-  /** What an operator may want to know. */
-  public record Status(long applied, long saved, boolean leading, boolean copying) {}
+  /**
+   * What an operator may want to know.
+   *
+   * @param exactFrom until it has applied this position, some copied rows are ahead of the rest
+   */
+  public record Status(
+      long applied, long saved, boolean leading, boolean copying, long exactFrom) {}
 
   /**
    * Reminds that the table is durable after a copy or a skip, so the log may rely on its position.
@@ -58,7 +63,8 @@ public final class TableReplica implements Machine<Object> {
   }
 
   public Status status() {
-    return new Status(table.position(), saver.saved(), reign != null, copy != null);
+    return new Status(
+        table.position(), saver.saved(), reign != null, copy != null, table.exactFrom());
   }
 
   @Override
@@ -127,7 +133,7 @@ public final class TableReplica implements Machine<Object> {
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
         abandoned = null;
-        table.skipTo(position, Log.NO_STAMP, context.disk());
+        table.restartAt(position, context.disk());
         context.disk().sync(new ReadyToOpen());
       }
       case Log.Fetch(int source, long atLeast) -> {

@@ -154,7 +154,7 @@ final class DrivenReplica implements Context, Disk {
 
   @Override
   public long incarnation() {
-    throw new UnsupportedOperationException();
+    return 1;
   }
 
   @Override

@@ -30,6 +30,9 @@ public final class Table {
    */
   public static final Bytes END = Bytes.wrap(new byte[] {(byte) 0xff});
 
+  /** The row that stands for {@link Torn}. The client deletes it once it has mended the table. */
+  public static final Bytes TORN = Bytes.wrap(new byte[] {(byte) 0xfe, 't', 'o', 'r', 'n'});
+
   private Table() {}
 
   /** A stored value that may be large. Copies between replicas use this to bound their messages. */
@@ -116,6 +119,12 @@ public final class Table {
    * @param reign 1 for the first since this node started, and one more for each that follows
    */
   public record Lead(long reign) implements Reply {}
+
+  /**
+   * Follows a {@link Lead} at once, if an operator has restarted the log from a replica that had
+   * not caught up with a copy. Each row was then committed, but not all at one time.
+   */
+  public record Torn(long reign) implements Reply {}
 
   /**
    * The reign, if there was one, has ended. Sent again whenever the hint changes.

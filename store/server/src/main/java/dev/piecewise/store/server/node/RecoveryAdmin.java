@@ -8,12 +8,14 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
+import dev.piecewise.store.table.TableReplica;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -128,14 +130,17 @@ record RecoveryAdmin(Node node) {
 
   /** Empty if the replica is just being created or retired. */
   private Optional<RecoveryState.ReplicaLog> logOf(int group) {
-    return node.inspect(
-            Log.REPLICA.at(node.id(), Group.nameOf(group)), Replica.class, Replica::status)
-        .thenApply(status -> Optional.of(describe(group, status)))
+    var address = Log.REPLICA.at(node.id(), Group.nameOf(group));
+    return node.inspect(address, Replica.class, Replica::status)
+        .thenCombine(
+            node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status),
+            (log, table) -> Optional.of(describe(group, log, table)))
         .exceptionally(_ -> Optional.empty())
         .join();
   }
 
-  private static RecoveryState.ReplicaLog describe(int group, ReplicaStatus log) {
+  private static RecoveryState.ReplicaLog describe(
+      int group, ReplicaStatus log, TableReplica.Status table) {
     return new RecoveryState.ReplicaLog(
         group,
         log.node(),
@@ -151,6 +156,7 @@ record RecoveryAdmin(Node node) {
         log.lastIndex(),
         log.forgotten(),
         log.stored(),
-        log.applied());
+        log.applied(),
+        table.exactFrom());
   }
 }

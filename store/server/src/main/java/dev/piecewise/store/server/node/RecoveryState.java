@@ -46,6 +46,7 @@ public record RecoveryState(
    * @param forgotten the position at the start of its log
    * @param stored the position at the end of its log
    * @param applied the position of its table
+   * @param exactFrom until its table reaches this position, some rows are ahead of the rest
    */
   public record ReplicaLog(
       int group,
@@ -62,7 +63,8 @@ public record RecoveryState(
       long lastIndex,
       long forgotten,
       long stored,
-      long applied) {
+      long applied,
+      long exactFrom) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;

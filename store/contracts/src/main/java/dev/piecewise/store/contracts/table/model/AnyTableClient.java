@@ -7,6 +7,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,7 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
       case Table.Follow _, Table.Closing _ -> tenures.remove(node);
       case Table.Written written -> tenures.get(node).written = written.number();
       case Table.Confirmed confirmed -> tenures.get(node).confirmed = confirmed.number();
+      case Table.Torn _ -> throw new UnexpectedInput("a table is torn only by a forced restart");
       case Table.Rows _ -> tenures.get(node).openQueries--;
       case Table.MembersChanged _ -> tenures.get(node).changingMembers = false;
     }

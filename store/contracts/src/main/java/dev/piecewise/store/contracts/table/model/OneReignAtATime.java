@@ -69,7 +69,7 @@ public final class OneReignAtATime implements Monitor {
             confirmed.number() <= claim.timelyConfirm, "a superseded reign is not confirmed");
       }
       case Table.Rows rows -> answered(claim, rows.reign());
-      case Table.MembersChanged _, Table.Closing _ -> {}
+      case Table.MembersChanged _, Table.Torn _, Table.Closing _ -> {}
     }
   }
 
