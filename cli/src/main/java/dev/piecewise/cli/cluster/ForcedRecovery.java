@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
@@ -125,7 +126,7 @@ final class ForcedRecovery {
       declareLoss();
       return Optional.of("the lost nodes to be removed");
     }
-    recoverShards(leaderless);
+    recoverShards(leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList());
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
@@ -190,6 +191,34 @@ final class ForcedRecovery {
       }
       ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
     }
+  }
+
+  /**
+   * Returns whether a shard may be forced. It may have forgotten that it gave slots to a child, and
+   * would then serve them beside that child. So the child goes first, and if it has the slots,
+   * every node's topology must say so before the parent leads again.
+   */
+  private boolean settleSplitOf(SurvivingReplicas shard, RecoveryState newest) {
+    List<OpenSplit> views =
+        states.values().stream()
+            .flatMap(state -> state.splits().stream())
+            .filter(split -> split.parent() == shard.group().group())
+            .toList();
+    if (views.isEmpty()) {
+      return true;
+    }
+    Optional<OpenSplit> done = views.stream().filter(OpenSplit::childServes).findFirst();
+    if (done.isPresent()) {
+      for (int node : survivorsOf(newest.groups().getFirst()).nodes()) {
+        ask(node, List.of("SPLIT", done.get().parent(), done.get().epoch()), List.of());
+      }
+      return false;
+    }
+    int child = views.getFirst().child();
+    return views.stream().anyMatch(OpenSplit::childWaits)
+        || newest.groups().stream()
+            .filter(group -> group.group() == child)
+            .anyMatch(group -> lost.containsAll(group.hosts()));
   }
 
   /** Shards that lose nothing go first, so that they can say what they await from the others. */

@@ -15,9 +15,15 @@ import dev.piecewise.store.server.node.RecoveryState;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -339,6 +345,68 @@ class RecoverTest {
       write(cluster, 1);
       cluster.awaitHealthy();
     }
+  }
+
+  /**
+   * Node 2 has the parent from before the split, and node 3 has the child. The directory is down
+   * while the split ends.
+   */
+  @Test
+  void aParentThatHasForgottenItsSplitTakesNoWritesForItsChild() throws Exception {
+    try (var cluster = TestCluster.start(dir, 7, 1, STILL[0], STILL[1], "--link-delay=20000")) {
+      cluster.run("move", "directory", "--to", "4,5,6").succeeds();
+      try (var client = cluster.connect(0)) {
+        for (int key = 0; key < 80; key++) {
+          insist(client, "SET", "{a}" + key, "x".repeat(1 << 17));
+        }
+      }
+      cluster.kill(2);
+      // A node is given no new replica once it has been silent for five seconds.
+      Thread.sleep(Duration.ofSeconds(10));
+      try (var operator = cluster.connectAsOperator(4)) {
+        while (cluster.marks("began a copy", 0, 1) == 0) {
+          operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "0", "8192");
+        }
+      }
+      List.of(4, 5, 6).forEach(cluster::kill);
+      cluster.await("the child has its slots", _ -> cluster.marks("finished a split", 0, 1) > 0);
+      Thread.sleep(Duration.ofSeconds(2));
+      List.of(0, 1).forEach(cluster::kill);
+      List.of(2, 4, 5, 6).forEach(cluster::start);
+      assertThat(cluster.status().shards()).as("the topology lacks the end").hasSize(1);
+
+      var recovery = CompletableFuture.supplyAsync(() -> recover(cluster, "--lost", "0,1"));
+      var confirmed = new ConcurrentLinkedQueue<String>();
+      try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int writer = 0; writer < 8; writer++) {
+          String prefix = "{a}" + writer + ":";
+          var _ = writers.submit(() -> writeUntil(recovery, cluster, prefix, confirmed));
+        }
+      }
+      recovery.join();
+
+      try (var client = cluster.connect(2)) {
+        insist(client, "SET", "{a}last", "1");
+        for (String key : confirmed) {
+          assertThat(insist(client, "GET", key)).as(key).isEqualTo(new Reply.Bulk("1"));
+        }
+      }
+    }
+  }
+
+  private static int writeUntil(
+      Future<?> end, TestCluster cluster, String prefix, Queue<String> confirmed) throws Exception {
+    int tries = 0;
+    try (var client = cluster.connect(2)) {
+      for (; !end.isDone(); tries++) {
+        if (client.call("SET", prefix + tries, "1").asksAgain()) {
+          Thread.sleep(10);
+        } else {
+          confirmed.add(prefix + tries);
+        }
+      }
+    }
+    return tries;
   }
 
   private static RecoveryState.ReplicaLog shardLog(TestCluster cluster, int node) throws Exception {

@@ -113,6 +113,11 @@ public final class Participant implements Machine<Object> {
     return reign == null ? Optional.empty() : reign.servedSlots();
   }
 
+  /** Whether it leads a child that has no slots yet. */
+  public boolean awaitsSlots() {
+    return reign != null && reign.awaitsSlots();
+  }
+
   /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
   public boolean leads() {
     return reign != null;

@@ -76,6 +76,11 @@ final class Reign {
     return isRecovered() && desk.estate.ownsAny();
   }
 
+  /** Whether it is a child that has yet to take the last parcel of its split. */
+  boolean awaitsSlots() {
+    return isRecovered() && !desk.estate.ownsAny();
+  }
+
   /** A child's clients learn of it just before it has its slots. They wait for them here. */
   boolean isReadyFor(Object message) {
     boolean needsNoSlots =

@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -14,6 +15,7 @@ import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import dev.piecewise.store.table.TableReplica;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * PIECEWISE RECOVER WAITING shard…
  * PIECEWISE RECOVER LOST node…
+ * PIECEWISE RECOVER SPLIT parent epoch
  * PIECEWISE RECOVER DIRECTORY epoch node…
  * PIECEWISE RECOVER FORCE|SALVAGE group highest node…
  * </pre>
@@ -51,6 +54,10 @@ record RecoveryAdmin(Node node) {
       return state(idsFrom(1, words));
     } else if (step.equals("LOST")) {
       node.send(Post.HOST.at(node.id()), new Post.NodesLost(idsFrom(1, words)));
+    } else if (step.equals("SPLIT") && words.size() == 3) {
+      node.send(
+          Resharding.DIRECTOR.at(node.id(), Group.nameOf(Group.DIRECTORY)),
+          new Resharding.SplitDone(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2))));
     } else if (step.equals("DIRECTORY") && words.size() > 2) {
       var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
@@ -63,7 +70,7 @@ record RecoveryAdmin(Node node) {
           step.equals("SALVAGE"));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOST, DIRECTORY, FORCE or SALVAGE");
+          "RECOVER takes WAITING, LOST, SPLIT, DIRECTORY, FORCE or SALVAGE");
     }
     return state(List.of());
   }
@@ -96,10 +103,30 @@ record RecoveryAdmin(Node node) {
             .map(group -> new RecoveryState.GroupHosts(group.id(), group.hosts()))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
+        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList(),
         host.groups().stream()
             .filter(group -> group != Group.DIRECTORY && !awaitedShards.isEmpty())
             .flatMap(shard -> waitingOn(shard, awaitedShards, chart.map()))
             .toList());
+  }
+
+  private Optional<OpenSplit> splitInto(Group child) {
+    if (!(child.task().orElse(null) instanceof Group.Receiving(int parent, _))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        node.inspect(
+                Shard.at(node.id(), child.id()),
+                Participant.class,
+                it ->
+                    new OpenSplit(
+                        parent,
+                        child.id(),
+                        child.epoch(),
+                        it.servedSlots().isPresent(),
+                        it.awaitsSlots()))
+            .exceptionally(_ -> new OpenSplit(parent, child.id(), child.epoch(), false, false))
+            .join());
   }
 
   private Stream<WaitingTransaction> waitingOn(int shard, List<Integer> awaited, ShardMap map) {

@@ -10,7 +10,8 @@ import java.util.List;
  * @param removed the nodes that have left the cluster
  * @param heard the nodes that have lately spoken to this one
  * @param holders the nodes that may be given replicas
- * @param groups those that must have a leader, the directory among them
+ * @param groups those that must have a leader, the directory first
+ * @param splits those in which the parent has been told to hand its slots over
  * @param waiting empty, except in reply to the step {@code WAITING}
  */
 public record RecoveryState(
@@ -21,7 +22,15 @@ public record RecoveryState(
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
+    List<OpenSplit> splits,
     List<WaitingTransaction> waiting) {
+
+  /**
+   * A split whose end the topology does not show, and what this node knows of its child. Neither
+   * flag is set unless it leads that child.
+   */
+  public record OpenSplit(
+      int parent, int child, long epoch, boolean childServes, boolean childWaits) {}
 
   /**
    * An undecided transaction that needs the vote of a shard which is about to be forced.
