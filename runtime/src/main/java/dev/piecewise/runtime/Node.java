@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * One node of a cluster: {@link #open} it, {@link #prepare} disks if the cluster is being founded,
@@ -239,9 +240,18 @@ public final class Node implements AutoCloseable {
     return network.isSuspected(peer);
   }
 
-  /** Says where a new or moved peer listens. */
+  /** Says where a new or moved peer listens, or with null that it is not to be dialled. */
   public void meet(int peer, InetSocketAddress address) {
     network.meet(peer, address);
+  }
+
+  /** See {@link Network#exclude}. It may be called before {@link #start}. */
+  public void exclude(IntPredicate peers, Set<Interface<?>> exempt) {
+    network.exclude(peers, exempt);
+  }
+
+  public boolean isExcluded(int peer) {
+    return network.isExcluded(peer);
   }
 
   /** How often each mark was made. The runtime's own start with "runtime: ". */

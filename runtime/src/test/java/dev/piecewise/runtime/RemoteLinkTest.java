@@ -1,5 +1,6 @@
 package dev.piecewise.runtime;
 
+import static dev.piecewise.runtime.Puppet.ALIAS;
 import static dev.piecewise.runtime.Puppet.ON_LOOP;
 import static dev.piecewise.runtime.Stage.ask;
 import static dev.piecewise.runtime.Stage.tell;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -62,6 +64,24 @@ class RemoteLinkTest {
     for (int i = 0; i < 2 * each; i++) {
       assertThat(heard.add(stage.next())).isTrue();
     }
+  }
+
+  @Test
+  void anExcludedNodeIsSuspectedAndExchangesOnlyWhatIsExempt() throws InterruptedException {
+    Node here = startPatient(HERE);
+    Node there = startPatient(THERE);
+    here.exclude(node -> node == 1, Set.of(ALIAS));
+
+    // A link keeps the order, so the first of each pair would have come first.
+    here.send(THERE, "dropped");
+    here.send(THERE.as(ALIAS), "told");
+    stage.expect("told");
+    there.send(HERE, "dropped");
+    there.send(HERE.as(ALIAS), "heard");
+    stage.expect("heard");
+
+    tell(here, HERE, context -> context.onSuspicion(1, "suspected"));
+    stage.expect("suspected");
   }
 
   @Test

@@ -118,6 +118,10 @@ final class ForcedRecovery {
       lossDeclared = true;
       return Optional.of("the lost nodes to be removed");
     }
+    // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
+    if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
+      return Optional.of("every survivor to exclude the lost nodes");
+    }
     recoverShards(leaderless);
     return leaderless.isEmpty()
         ? Optional.empty()

@@ -109,11 +109,11 @@ final class Link extends ByteToMessageDecoder {
     switch (frame.readByte()) {
       case Frames.MESSAGES -> {
         network.clock().heard(peer.node(), CausalClock.NO_LIFE, 0);
-        network.arrived(frame);
+        network.arrived(peer.node(), frame);
       }
       case Frames.STAMPED_MESSAGES -> {
         network.clock().heard(peer.node(), frame.readLong(), frame.readLong());
-        network.arrived(frame);
+        network.arrived(peer.node(), frame);
       }
       case Frames.PING -> {
         if (channel.isWritable()) {

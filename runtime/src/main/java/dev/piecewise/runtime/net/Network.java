@@ -3,6 +3,7 @@ package dev.piecewise.runtime.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,6 +87,8 @@ public final class Network implements AutoCloseable {
     void fail(Throwable cause);
   }
 
+  private record Exclusion(IntPredicate nodes, Set<Interface<?>> exempt) {}
+
   private final Settings settings;
   private final Codec codec;
   private final Listener listener;
@@ -97,6 +101,7 @@ public final class Network implements AutoCloseable {
   private final Set<Peer> unflushed = new LinkedHashSet<>();
   private final Crowd crowd = new Crowd();
   private final NameResolver resolver = new NameResolver();
+  private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
   private CausalClock clock = CausalClock.NONE;
   private String details = "";
   private boolean flushScheduled;
@@ -168,10 +173,33 @@ public final class Network implements AutoCloseable {
   }
 
   /**
-   * Says where a node listens. A host name is looked up again whenever the node cannot be reached.
+   * Says where a node listens, or with null that it is not to be dialled. A host name is looked up
+   * again whenever the node cannot be reached.
    */
   public void meet(int node, InetSocketAddress address) {
     change(node, peer -> peer.moveTo(address));
+  }
+
+  /**
+   * Drops every message from and to these nodes, unless it is for an exempt interface. Whoever
+   * watches such a node is told that it is suspected. Each call replaces the one before.
+   */
+  public void exclude(IntPredicate nodes, Set<Interface<?>> exempt) {
+    exclusion = new Exclusion(nodes, Set.copyOf(exempt));
+  }
+
+  public boolean isExcluded(int node) {
+    return exclusion.nodes().test(node);
+  }
+
+  /** Whether a message for that address may travel between this node and a peer. */
+  boolean admits(int peer, Ref<?> to) {
+    Exclusion now = exclusion;
+    if (now.nodes().test(peer) && !now.exempt().contains(to.face())) {
+      count("runtime: messages from or to an excluded node");
+      return false;
+    }
+    return true;
   }
 
   /** Asks for {@link Listener#suspect}, until a matching {@link #unwatch}. */
@@ -253,7 +281,7 @@ public final class Network implements AutoCloseable {
     return rounds.roundNanos();
   }
 
-  void arrived(ByteBuf messages) {
+  void arrived(int from, ByteBuf messages) {
     if (!listener.hasRoom()) {
       count("runtime: frames dropped while congested");
       return;
@@ -269,14 +297,17 @@ public final class Network implements AutoCloseable {
         throw new CorruptedFrameException("a frame goes on after it is full");
       }
       messages.skipBytes(length);
-      deliver(bytes, offset, length);
+      deliver(from, bytes, offset, length);
       rounds.countMessage();
     }
   }
 
-  private void deliver(byte[] bytes, int offset, int length) {
+  private void deliver(int from, byte[] bytes, int offset, int length) {
     try {
-      listener.receive(codec.addressOf(bytes, offset, length), bytes, offset, length);
+      Ref<?> to = codec.addressOf(bytes, offset, length);
+      if (admits(from, to)) {
+        listener.receive(to, bytes, offset, length);
+      }
     } catch (MalformedValue e) {
       drop(e.getMessage());
     }

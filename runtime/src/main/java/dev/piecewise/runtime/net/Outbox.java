@@ -31,6 +31,9 @@ public final class Outbox {
 
   public void add(Envelope envelope) {
     int node = envelope.to().node();
+    if (!network.admits(node, envelope.to())) {
+      return;
+    }
     Parcel parcel = open.get(node);
     boolean needsFrame = parcel == null || parcel.frame().writerIndex() >= Frames.FULL_BYTES;
     if (needsFrame && !hasRoomFor(node)) {

@@ -102,9 +102,10 @@ final class Peer {
   }
 
   private boolean isAtHome(Channel channel) {
-    return hasAddress()
+    InetSocketAddress home = address.get();
+    return home != null
         && channel.remoteAddress() instanceof InetSocketAddress remote
-        && remote.getAddress().equals(address.get().getAddress());
+        && remote.getAddress().equals(home.getAddress());
   }
 
   boolean isSuspected() {
@@ -212,7 +213,7 @@ final class Peer {
       unansweredTicks = 1;
       channel.writeAndFlush(Frames.empty(Frames.PING), channel.voidPromise());
     }
-    if (suspected && watchers.get() > 0) {
+    if (watchers.get() > 0 && (suspected || network.isExcluded(node))) {
       network.suspect(node);
     }
   }

@@ -5,19 +5,33 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * An adapter that tells the network where nodes listen, as charts bring news of them. At a start,
  * the node's own description counts for more than its chart, since that is how an operator says
- * that addresses have changed. It also says when a chart shows that this node has been removed.
+ * that addresses have changed. It also says which nodes have been removed.
  */
 final class AddressBook implements Machine<Chart> {
+  /** The rest of the node. Called on any thread. */
+  interface Listener {
+    /** The address is null if the peer is not to be dialled. */
+    void meet(int peer, InetSocketAddress address);
+
+    /** Nothing that these nodes say counts from now on, and they are told only of the topology. */
+    void exclude(IntPredicate removed);
+
+    /** This node itself has been removed. */
+    void removed();
+  }
+
   /** A host's name may have to be looked up, which would block an event loop. */
   private final Executor lookups =
       new ThreadPoolExecutor(
@@ -29,22 +43,22 @@ final class AddressBook implements Machine<Chart> {
           Thread.ofPlatform().daemon().name("addresses").factory());
 
   private final int described;
-  private final BiConsumer<Integer, InetSocketAddress> network;
-  private final Runnable onRemoval;
+  private final Listener listener;
+  private final Set<Integer> displaced = new HashSet<>();
   private Chart previous;
 
   /** The nodes with ids below {@code described} are in the node's own description. */
-  AddressBook(int described, BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
+  AddressBook(int described, Listener listener) {
     this.described = described;
-    this.network = network;
-    this.onRemoval = onRemoval;
+    this.listener = listener;
   }
 
   @Override
   public void receive(Chart chart, Context context) {
     if (chart.isRemoved(context.self().node())) {
-      onRemoval.run();
+      listener.removed();
     }
+    listener.exclude(chart::isRemoved);
     for (Member member : chart.members()) {
       boolean news =
           previous == null
@@ -53,11 +67,23 @@ final class AddressBook implements Machine<Chart> {
                   .member(member.id())
                   .map(Member::addresses)
                   .equals(Optional.of(member.addresses()));
-      if (news) {
+      if (isDisplaced(member, chart)) {
+        if (displaced.add(member.id())) {
+          lookups.execute(() -> listener.meet(member.id(), null));
+        }
+      } else if (displaced.remove(member.id()) || news) {
         Address address = Address.parse(member.addresses().peer());
-        lookups.execute(() -> network.accept(member.id(), address.resolve()));
+        lookups.execute(() -> listener.meet(member.id(), address.resolve()));
       }
     }
     previous = chart;
+  }
+
+  /** A removed node is dialled, so that it can be told, until its address is another's. */
+  private static boolean isDisplaced(Member member, Chart chart) {
+    return chart.isRemoved(member.id())
+        && chart.members().stream()
+            .filter(other -> !chart.isRemoved(other.id()))
+            .anyMatch(other -> other.addresses().peer().equals(member.addresses().peer()));
   }
 }

@@ -81,7 +81,7 @@ record RecoveryAdmin(Node node) {
     return new RecoveryState(
         chart.epoch(),
         host.informed(),
-        nodesWith(Member.Role.REMOVED, chart),
+        nodesWith(Member.Role.REMOVED, chart).stream().filter(node::isExcluded).toList(),
         nodesWith(Member.Role.HOLDER, chart),
         chart.groups().stream()
             .filter(RecoveryAdmin::needsLeader)

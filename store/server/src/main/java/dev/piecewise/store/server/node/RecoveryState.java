@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param epoch that of its topology, or -1 if it has none
  * @param synced whether that topology is no older than its start
- * @param removed the nodes that have left the cluster
+ * @param removed the nodes that have left the cluster, and that its transport already excludes
  * @param holders the nodes that may be given replicas
  * @param groups those that must have a leader, the directory among them
  * @param waiting empty, except in reply to the step {@code WAITING}

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.Ownership;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -39,6 +41,9 @@ import java.util.function.UnaryOperator;
  * sentence for the operator.
  */
 public final class StoreNode implements AutoCloseable {
+  /** These carry the topology, which is how a removed node learns that it is. */
+  private static final Set<Interface<?>> TOPOLOGY = Set.of(Post.HOST, Post.DIRECTORY);
+
   private final ClusterConfig config;
   private final Path folder;
   private final Wiring wiring;
@@ -51,12 +56,28 @@ public final class StoreNode implements AutoCloseable {
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
     NodeSettings settings = more.apply(settings(id));
-    Runnable onRemoval = () -> settings.onFailure().accept(new NodeRemoved(id));
-    this.node = Node.open(settings, Wiring.codec(), wiring.bindings(this::meet, onRemoval));
+    this.node = Node.open(settings, Wiring.codec(), wiring.bindings(membership(settings)));
+    // Until it has read or heard a topology, any peer may be one that has been removed.
+    node.exclude(_ -> true, TOPOLOGY);
   }
 
-  private void meet(int peer, InetSocketAddress address) {
-    node.meet(peer, address);
+  private AddressBook.Listener membership(NodeSettings settings) {
+    return new AddressBook.Listener() {
+      @Override
+      public void meet(int peer, InetSocketAddress address) {
+        node.meet(peer, address);
+      }
+
+      @Override
+      public void exclude(IntPredicate removed) {
+        node.exclude(removed, TOPOLOGY);
+      }
+
+      @Override
+      public void removed() {
+        settings.onFailure().accept(new NodeRemoved(node.id()));
+      }
+    };
   }
 
   /**

@@ -30,12 +30,10 @@ import dev.piecewise.store.table.TableSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,11 +91,7 @@ final class Wiring {
     }
   }
 
-  /**
-   * {@code network} is told where a node listens, and {@code onRemoval} runs once this node is
-   * removed.
-   */
-  List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
+  List<Binding> bindings(AddressBook.Listener membership) {
     PlacementSettings placement = config.tuning().placement();
     int replicas =
         Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
@@ -126,7 +120,7 @@ final class Wiring {
             self ->
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
-                    : new AddressBook(config.nodes().size(), network, onRemoval)));
+                    : new AddressBook(config.nodes().size(), membership)));
   }
 
   private Host.Setting hostSetting() {
