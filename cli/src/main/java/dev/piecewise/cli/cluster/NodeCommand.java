@@ -10,6 +10,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.Keeper;
 import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.server.node.Provenance;
 import dev.piecewise.store.server.node.StoreNode;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -154,7 +155,9 @@ public final class NodeCommand implements Callable<Integer> {
     if (founded.isEmpty()) {
       return Exit.HELD;
     }
-    Keeper.keep(data, onFailure -> StoreNode.start(founded.get(), id, data, secret, onFailure));
+    Provenance provenance = joining == null ? Provenance.OPERATOR : Provenance.JOIN;
+    Keeper.keep(
+        data, onFailure -> StoreNode.start(founded.get(), provenance, id, data, secret, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     bootstrap.awaitConfirmation(ended::isDone);
     ended.get();

@@ -32,6 +32,11 @@ final class SeparateNodes implements AutoCloseable {
     Folders.writeConfig(file(), config);
   }
 
+  /** Changes the file for later starts. The nodes' client addresses must stay. */
+  void describe(ClusterConfig changed) throws IOException {
+    Folders.writeConfig(file(), changed);
+  }
+
   private Path file() {
     return dir.resolve("books.json");
   }
@@ -132,7 +137,7 @@ final class SeparateNodes implements AutoCloseable {
     }
   }
 
-  private void await(String what, Callable<Boolean> condition) throws Exception {
+  void await(String what, Callable<Boolean> condition) throws Exception {
     Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
     while (!condition.call()) {
       if (Instant.now().isAfter(deadline)) {

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Optional;
@@ -15,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /**
- * An adapter that tells the network where nodes listen, as charts bring news of them. At a start,
- * the node's own description counts for more than its chart, since that is how an operator says
- * that addresses have changed. It also says which nodes have been removed.
+ * An adapter that tells the network where nodes listen, as charts bring news of them. At a start, a
+ * description from the operator counts for more than the chart, and one from the node's joining for
+ * less. It also says which nodes have been removed.
  */
 final class AddressBook implements Machine<Chart> {
   /** The rest of the node. Called on any thread. */
@@ -43,13 +44,15 @@ final class AddressBook implements Machine<Chart> {
           Thread.ofPlatform().daemon().name("addresses").factory());
 
   private final int described;
+  private final Provenance provenance;
   private final Listener listener;
   private final Set<Integer> displaced = new HashSet<>();
   private Chart previous;
 
   /** The nodes with ids below {@code described} are in the node's own description. */
-  AddressBook(int described, Listener listener) {
+  AddressBook(int described, Provenance provenance, Listener listener) {
     this.described = described;
+    this.provenance = provenance;
     this.listener = listener;
   }
 
@@ -62,7 +65,7 @@ final class AddressBook implements Machine<Chart> {
     for (Member member : chart.members()) {
       boolean news =
           previous == null
-              ? member.id() >= described
+              ? overridesDescription(member)
               : !previous
                   .member(member.id())
                   .map(Member::addresses)
@@ -77,6 +80,12 @@ final class AddressBook implements Machine<Chart> {
       }
     }
     previous = chart;
+  }
+
+  /** An entry that is as it was at the founding cannot be newer than any description. */
+  private boolean overridesDescription(Member member) {
+    return member.id() >= described
+        || (provenance == Provenance.JOIN && member.epoch() > ShardMap.FOUNDING);
   }
 
   /** A removed node is dialled, so that it can be told, until its address is another's. */

@@ -86,7 +86,9 @@ final class Rehearsal {
       Secret secret = Secret.draw();
       for (int id = 0; id < NODES; id++) {
         StoreNode.found(config, id, scratch.resolve("" + id), Optional.empty());
-        nodes.add(StoreNode.start(config, id, scratch.resolve("" + id), secret, _ -> {}));
+        nodes.add(
+            StoreNode.start(
+                config, Provenance.OPERATOR, id, scratch.resolve("" + id), secret, _ -> {}));
       }
       play(config.node(0).client(), endNanos);
     } finally {

@@ -51,12 +51,23 @@ public final class StoreNode implements AutoCloseable {
   private Admin admin;
   private FrontDoor door;
 
-  private StoreNode(ClusterConfig config, int id, Path folder, UnaryOperator<NodeSettings> more) {
+  /** One that only prepares its folder. */
+  private StoreNode(ClusterConfig config, int id, Path folder) {
+    this(config, Provenance.OPERATOR, id, folder, settings -> settings);
+  }
+
+  private StoreNode(
+      ClusterConfig config,
+      Provenance provenance,
+      int id,
+      Path folder,
+      UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
     NodeSettings settings = more.apply(settings(id));
-    this.node = Node.open(settings, Wiring.codec(), wiring.bindings(membership(settings)));
+    this.node =
+        Node.open(settings, Wiring.codec(), wiring.bindings(provenance, membership(settings)));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -94,7 +105,7 @@ public final class StoreNode implements AutoCloseable {
       throw new StartRefused("This cluster's name says that it is founded with keys: load them.");
     }
     requireEmpty(folder);
-    try (var founder = new StoreNode(config, id, folder, settings -> settings)) {
+    try (var founder = new StoreNode(config, id, folder)) {
       Chart chart = config.foundingChart();
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
@@ -124,7 +135,7 @@ public final class StoreNode implements AutoCloseable {
 
   /** Claims a folder that is new, and refuses one that is another's. */
   static void claim(ClusterConfig config, int id, Path folder) {
-    new StoreNode(config, id, folder, settings -> settings).close();
+    new StoreNode(config, id, folder).close();
   }
 
   /**
@@ -132,7 +143,12 @@ public final class StoreNode implements AutoCloseable {
    * fails. A {@link Keeper} knows what to do then.
    */
   public static StoreNode start(
-      ClusterConfig config, int id, Path folder, Secret secret, Consumer<Throwable> onFailure) {
+      ClusterConfig config,
+      Provenance provenance,
+      int id,
+      Path folder,
+      Secret secret,
+      Consumer<Throwable> onFailure) {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
     }
@@ -141,6 +157,7 @@ public final class StoreNode implements AutoCloseable {
     var started =
         new StoreNode(
             config,
+            provenance,
             id,
             folder,
             it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));

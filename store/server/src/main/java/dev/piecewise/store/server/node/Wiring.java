@@ -91,7 +91,7 @@ final class Wiring {
     }
   }
 
-  List<Binding> bindings(AddressBook.Listener membership) {
+  List<Binding> bindings(Provenance provenance, AddressBook.Listener membership) {
     PlacementSettings placement = config.tuning().placement();
     int replicas =
         Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
@@ -120,7 +120,7 @@ final class Wiring {
             self ->
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
-                    : new AddressBook(config.nodes().size(), membership)));
+                    : new AddressBook(config.nodes().size(), provenance, membership)));
   }
 
   private Host.Setting hostSetting() {
