@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -62,6 +63,8 @@ final class AddressBook implements Machine<Chart> {
       listener.removed();
     }
     listener.exclude(chart::isRemoved);
+    // A removed node is dialled, so that it can be told, until its address is another's.
+    List<Integer> stillTold = chart.removedAtTheirOwnAddress();
     for (Member member : chart.members()) {
       boolean news =
           previous == null
@@ -70,7 +73,7 @@ final class AddressBook implements Machine<Chart> {
                   .member(member.id())
                   .map(Member::addresses)
                   .equals(Optional.of(member.addresses()));
-      if (isDisplaced(member, chart)) {
+      if (chart.isRemoved(member.id()) && !stillTold.contains(member.id())) {
         if (displaced.add(member.id())) {
           lookups.execute(() -> listener.meet(member.id(), null));
         }
@@ -86,13 +89,5 @@ final class AddressBook implements Machine<Chart> {
   private boolean overridesDescription(Member member) {
     return member.id() >= described
         || (provenance == Provenance.JOIN && member.epoch() > ShardMap.FOUNDING);
-  }
-
-  /** A removed node is dialled, so that it can be told, until its address is another's. */
-  private static boolean isDisplaced(Member member, Chart chart) {
-    return chart.isRemoved(member.id())
-        && chart.members().stream()
-            .filter(other -> !chart.isRemoved(other.id()))
-            .anyMatch(other -> other.addresses().peer().equals(member.addresses().peer()));
   }
 }
