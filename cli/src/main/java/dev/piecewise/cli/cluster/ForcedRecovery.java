@@ -126,6 +126,10 @@ final class ForcedRecovery {
       declareLoss();
       return Optional.of("the lost nodes to be removed");
     }
+    // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
+    if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
+      return Optional.of("every survivor to exclude the lost nodes");
+    }
     recoverShards(leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList());
     return leaderless.isEmpty()
         ? Optional.empty()

@@ -4,20 +4,36 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /**
- * An adapter that tells the network where nodes listen, as charts bring news of them. At a start,
- * the node's own description counts for more than its chart, since that is how an operator says
- * that addresses have changed. It also says when a chart shows that this node has been removed.
+ * An adapter that tells the network where nodes listen, as charts bring news of them. At a start, a
+ * description from the operator counts for more than the chart, and one from the node's joining for
+ * less. It also says which nodes have been removed.
  */
 final class AddressBook implements Machine<Chart> {
+  /** The rest of the node. Called on any thread. */
+  interface Listener {
+    /** The address is null if the peer is not to be dialled. */
+    void meet(int peer, InetSocketAddress address);
+
+    /** Nothing that these nodes say counts from now on, and they are told only of the topology. */
+    void exclude(IntPredicate removed);
+
+    /** This node itself has been removed. */
+    void removed();
+  }
+
   /** A host's name may have to be looked up, which would block an event loop. */
   private final Executor lookups =
       new ThreadPoolExecutor(
@@ -29,35 +45,49 @@ final class AddressBook implements Machine<Chart> {
           Thread.ofPlatform().daemon().name("addresses").factory());
 
   private final int described;
-  private final BiConsumer<Integer, InetSocketAddress> network;
-  private final Runnable onRemoval;
+  private final Provenance provenance;
+  private final Listener listener;
+  private final Set<Integer> displaced = new HashSet<>();
   private Chart previous;
 
   /** The nodes with ids below {@code described} are in the node's own description. */
-  AddressBook(int described, BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
+  AddressBook(int described, Provenance provenance, Listener listener) {
     this.described = described;
-    this.network = network;
-    this.onRemoval = onRemoval;
+    this.provenance = provenance;
+    this.listener = listener;
   }
 
   @Override
   public void receive(Chart chart, Context context) {
     if (chart.isRemoved(context.self().node())) {
-      onRemoval.run();
+      listener.removed();
     }
+    listener.exclude(chart::isRemoved);
+    // A removed node is dialled, so that it can be told, until its address is another's.
+    List<Integer> stillTold = chart.removedAtTheirOwnAddress();
     for (Member member : chart.members()) {
       boolean news =
           previous == null
-              ? member.id() >= described
+              ? overridesDescription(member)
               : !previous
                   .member(member.id())
                   .map(Member::addresses)
                   .equals(Optional.of(member.addresses()));
-      if (news) {
+      if (chart.isRemoved(member.id()) && !stillTold.contains(member.id())) {
+        if (displaced.add(member.id())) {
+          lookups.execute(() -> listener.meet(member.id(), null));
+        }
+      } else if (displaced.remove(member.id()) || news) {
         Address address = Address.parse(member.addresses().peer());
-        lookups.execute(() -> network.accept(member.id(), address.resolve()));
+        lookups.execute(() -> listener.meet(member.id(), address.resolve()));
       }
     }
     previous = chart;
+  }
+
+  /** An entry that is as it was at the founding cannot be newer than any description. */
+  private boolean overridesDescription(Member member) {
+    return member.id() >= described
+        || (provenance == Provenance.JOIN && member.epoch() > ShardMap.FOUNDING);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.Ownership;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -42,6 +44,9 @@ import java.util.function.UnaryOperator;
  * sentence for the operator.
  */
 public final class StoreNode implements AutoCloseable {
+  /** These carry the topology, which is how a removed node learns that it is. */
+  private static final Set<Interface<?>> TOPOLOGY = Set.of(Post.HOST, Post.DIRECTORY);
+
   private final ClusterConfig config;
   private final Path folder;
   private final Wiring wiring;
@@ -49,17 +54,39 @@ public final class StoreNode implements AutoCloseable {
   private Admin admin;
   private FrontDoor door;
 
-  private StoreNode(ClusterConfig config, int id, Path folder, UnaryOperator<NodeSettings> more) {
+  private StoreNode(
+      ClusterConfig config,
+      Provenance provenance,
+      int id,
+      Path folder,
+      UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.wiring = new Wiring(config, id);
     NodeSettings settings = more.apply(settings(id));
-    Runnable onRemoval = () -> settings.onFailure().accept(new NodeRemoved(id));
-    this.node = Node.open(settings, Wiring.codec(), wiring.bindings(this::meet, onRemoval));
+    this.node =
+        Node.open(settings, Wiring.codec(), wiring.bindings(provenance, membership(settings)));
+    // Until it has read or heard a topology, any peer may be one that has been removed.
+    node.exclude(_ -> true, TOPOLOGY);
   }
 
-  private void meet(int peer, InetSocketAddress address) {
-    node.meet(peer, address);
+  private AddressBook.Listener membership(NodeSettings settings) {
+    return new AddressBook.Listener() {
+      @Override
+      public void meet(int peer, InetSocketAddress address) {
+        node.meet(peer, address);
+      }
+
+      @Override
+      public void exclude(IntPredicate removed) {
+        node.exclude(removed, TOPOLOGY);
+      }
+
+      @Override
+      public void removed() {
+        settings.onFailure().accept(new NodeRemoved(node.id()));
+      }
+    };
   }
 
   /**
@@ -78,7 +105,12 @@ public final class StoreNode implements AutoCloseable {
     requireEmpty(folder);
     var failed = new CompletableFuture<Void>();
     try (var founder =
-        new StoreNode(config, id, folder, it -> it.onFailure(failed::completeExceptionally))) {
+        new StoreNode(
+            config,
+            Provenance.OPERATOR,
+            id,
+            folder,
+            it -> it.onFailure(failed::completeExceptionally))) {
       Chart chart = config.foundingChart();
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
@@ -118,7 +150,7 @@ public final class StoreNode implements AutoCloseable {
 
   /** Claims a folder that is new, and refuses one that is another's. */
   static void claim(ClusterConfig config, int id, Path folder) {
-    new StoreNode(config, id, folder, settings -> settings).close();
+    new StoreNode(config, Provenance.OPERATOR, id, folder, settings -> settings).close();
   }
 
   /**
@@ -126,7 +158,12 @@ public final class StoreNode implements AutoCloseable {
    * fails. A {@link Keeper} knows what to do then.
    */
   public static StoreNode start(
-      ClusterConfig config, int id, Path folder, Secret secret, Consumer<Throwable> onFailure) {
+      ClusterConfig config,
+      Provenance provenance,
+      int id,
+      Path folder,
+      Secret secret,
+      Consumer<Throwable> onFailure) {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
     }
@@ -135,6 +172,7 @@ public final class StoreNode implements AutoCloseable {
     var started =
         new StoreNode(
             config,
+            provenance,
             id,
             folder,
             it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));
