@@ -78,6 +78,9 @@ final class ForcedRecovery {
    */
   private boolean lossDeclared;
 
+  /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
+  private boolean pastReturn;
+
   /** The declaration that has had no outcome yet, or null. */
   private Petition removal;
 
@@ -139,7 +142,7 @@ final class ForcedRecovery {
   /** Once a node is removed, nothing that it says counts. */
   private void requireUnheard(RecoveryState state) {
     for (int node : lost) {
-      if (state.heard().contains(node) && !state.removed().contains(node)) {
+      if (!pastReturn && state.heard().contains(node) && !state.removed().contains(node)) {
         throw new Exit(
             Exit.FAILED,
             "node " + node + " has begun to speak again, so it is not lost. See status.");
@@ -150,7 +153,8 @@ final class ForcedRecovery {
   /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
   private void declareLoss() throws InterruptedException {
     if (removal == null) {
-      removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList(), secret);
+      String verb = pastReturn ? "ABANDONED" : "LOST";
+      removal = new Petition(Stream.concat(Stream.of(verb), lost.stream()).toList(), secret);
     }
     Ruling ruling = removal.put(cluster, ONE_TRY);
     if (ruling.result() != Ruling.State.PENDING) {
@@ -185,7 +189,9 @@ final class ForcedRecovery {
     if (!lost.containsAll(directory.group().hosts())) {
       if (isDue(directory)) {
         force(directory);
+        pastReturn = true;
         lossDeclared = false;
+        removal = null;
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =

@@ -20,7 +20,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   /** Forcing such a group could discard what it commits between our look and our order. */
   boolean mayRecoverByItself() {
     boolean mayElect =
-        isMajority(ReplicaLog::trusted) || logs.stream().anyMatch(ReplicaLog::elected);
+        isMajority(log -> log.trusted() && !log.incomplete())
+            || logs.stream().anyMatch(ReplicaLog::elected);
     return (mayElect && !hasLostItsTables()) || logs.stream().anyMatch(ReplicaLog::forcing);
   }
 
@@ -54,8 +55,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /**
    * The replica that has most. That is the one that Raft would elect, unless a table has outlived
-   * its own log and is further on. If the latest tables are lost, it is the one that reaches
-   * furthest without a gap.
+   * its own log and is further on, or shows that the end of that log never committed. If the latest
+   * tables are lost, it is the one that reaches furthest without a gap.
    */
   Optional<ReplicaLog> best() {
     List<ReplicaLog> exact = logs.stream().filter(log -> !isTorn(log)).toList();
@@ -83,7 +84,10 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
         .map(
             byLog ->
                 whole.stream()
-                    .filter(log -> log.applied() > byLog.stored())
+                    .filter(
+                        log ->
+                            log.applied()
+                                > (byLog.contradicted() ? byLog.applied() : byLog.stored()))
                     .max(Comparator.comparing(ReplicaLog::applied))
                     .orElse(byLog));
   }

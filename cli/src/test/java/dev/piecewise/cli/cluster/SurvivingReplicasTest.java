@@ -35,7 +35,7 @@ class SurvivingReplicasTest {
   void aReplicaInTheMiddleOfACopyIsOnlyTheLastResort() {
     var torn =
         new ReplicaLog(
-            0, 0, 1, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
+            0, 0, 1, false, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
     var hosts = new GroupHosts(0, OLD);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
@@ -45,6 +45,46 @@ class SurvivingReplicasTest {
     var beside = new SurvivingReplicas(hosts, List.of(torn, log(1, 8, OLD, List.of())));
     assertThat(beside.best().orElseThrow().node()).isOne();
     assertThat(beside.loss()).isEqualTo(Loss.LATEST_WRITES);
+  }
+
+  @Test
+  void aTableGoesBeforeALongerLogThatItContradicts() {
+    var deposed =
+        new ReplicaLog(
+            0, 0, 1, false, false, true, true, true, false, OLD, List.of(), 1, 25, 0, 23, 3, 0);
+    var table =
+        new ReplicaLog(
+            0, 1, 0, false, false, false, true, false, false, List.of(), List.of(), 0, 0, 0, 0, 5,
+            0);
+
+    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(deposed, table)).best())
+        .contains(table);
+  }
+
+  @Test
+  void aTrustedReplicaWhoseLogIsObsoleteCannotRecoverByItself() {
+    var alone =
+        new ReplicaLog(
+            0,
+            0,
+            1,
+            false,
+            false,
+            true,
+            true,
+            false,
+            false,
+            List.of(0),
+            List.of(),
+            1,
+            9,
+            0,
+            5,
+            5,
+            0);
+
+    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(alone)).mayRecoverByItself())
+        .isFalse();
   }
 
   /** Only node 0 has the latest entry, which names these members. */
@@ -57,6 +97,6 @@ class SurvivingReplicasTest {
 
   private static ReplicaLog log(int node, long last, List<Integer> voters, List<Integer> outgoing) {
     return new ReplicaLog(
-        0, node, 1, false, false, true, false, false, voters, outgoing, 1, last, 0, 5, 5, 0);
+        0, node, 1, false, false, true, false, false, false, voters, outgoing, 1, last, 0, 5, 5, 0);
   }
 }

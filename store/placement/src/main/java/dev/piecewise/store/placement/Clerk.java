@@ -75,7 +75,7 @@ final class Clerk {
       case Change.Drain(int node) -> assign(node, Role.DRAINED);
       case Change.Undrain(int node) -> assign(node, Role.HOLDER);
       case Change.Remove(int node) -> remove(node);
-      case Change.DeclareLost(List<Integer> nodes) -> declareLost(nodes);
+      case Change.DeclareLost(var nodes, boolean regardless) -> declareLost(nodes, regardless);
       case Change.Join join -> join(join);
     };
   }
@@ -182,14 +182,14 @@ final class Clerk {
     return DONE;
   }
 
-  private Ruling declareLost(List<Integer> nodes) {
+  private Ruling declareLost(List<Integer> nodes, boolean regardless) {
     for (int node : nodes) {
       if (chart().member(node).isEmpty()) {
         return refusal(Reason.NO_SUCH_NODE, node);
       }
     }
     // A node that has just died is still taken for up, so the request waits and is not refused.
-    if (!nodes.stream().allMatch(roll::isDown)) {
+    if (!regardless && !nodes.stream().allMatch(roll::isDown)) {
       return new Later();
     }
     register.skipEpochs();

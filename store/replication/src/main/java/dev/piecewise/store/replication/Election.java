@@ -31,6 +31,9 @@ final class Election {
 
   private Phase phase = Phase.WAITING;
 
+  /** Whether some table has a command that this log lacks, though it is no obsolete log. */
+  private boolean contradicted;
+
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
   private long retryMillis;
 
@@ -59,6 +62,7 @@ final class Election {
 
   /** There is a leader, and the caller takes over the timer. */
   void end() {
+    contradicted = false;
     enter(Phase.WAITING);
     retryMillis = timing.retry().toMillis();
   }
@@ -186,6 +190,10 @@ final class Election {
         && count(vote.from(), context);
   }
 
+  boolean isContradicted() {
+    return contradicted;
+  }
+
   Collection<Witness> voters() {
     return List.copyOf(inFavour.values());
   }
@@ -201,6 +209,7 @@ final class Election {
     }
     if (!witness.floor().isHeldBy(log, context.disk())) {
       context.mark("log below a floor");
+      contradicted |= witness.floor().isReachedByMembersOf(log);
       return false;
     }
     inFavour.put(witness.node(), witness);

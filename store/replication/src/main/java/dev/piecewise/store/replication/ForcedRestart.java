@@ -51,7 +51,11 @@ final class ForcedRestart {
     Require.ofSender(request.members().contains(self.node()), "a forced replica is a member");
     long own = Math.max(self.term(), Math.max(log.lastIndex(), client.applied()));
     long start = Math.max(own, request.highest()) + GAP;
-    Membership members = Membership.of(request.members()).since(self.floor().membersEpoch());
+    // The topology may yet learn of a move that only this log shows to have ended.
+    Membership members =
+        Membership.of(request.members())
+            .since(self.floor().membersEpoch())
+            .since(log.members().epoch());
     var target = new Mark(start, start, start, members, log.lastMark().registrations());
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);

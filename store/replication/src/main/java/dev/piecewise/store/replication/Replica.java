@@ -64,6 +64,7 @@ public final class Replica implements Machine<Object> {
         self.isTrusted(),
         log.isRefilling(),
         !self.floor().isWithin(log),
+        election.isContradicted(),
         !client.isWhole(),
         restart != null,
         log.members(),

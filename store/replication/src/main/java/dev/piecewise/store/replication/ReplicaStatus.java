@@ -12,6 +12,8 @@ import java.util.List;
  *     that it is fenced
  * @param refilling whether it began with no log, and has not caught up since
  * @param belowFloor whether its table or the topology shows that its log lacks a commit
+ * @param contradicted whether, since it last had a leader, it has met a table with a command that
+ *     its log lacks
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
  * @param baseIndex the entries up to here are forgotten
@@ -28,6 +30,7 @@ public record ReplicaStatus(
     boolean trusted,
     boolean refilling,
     boolean belowFloor,
+    boolean contradicted,
     boolean fetching,
     boolean forcing,
     Membership members,

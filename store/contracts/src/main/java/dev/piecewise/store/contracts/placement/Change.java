@@ -46,8 +46,11 @@ public sealed interface Change {
    * from any of them. A shard that has no other node is given new ones, where it stays without a
    * leader until an operator forces one. Even with no nodes it raises the epoch above any that the
    * cluster may have used and lost.
+   *
+   * @param regardless the directory's own log has been restarted without them, so it is too late to
+   *     take them back even if they speak
    */
-  record DeclareLost(List<Integer> nodes) implements Change {
+  record DeclareLost(List<Integer> nodes, boolean regardless) implements Change {
     public DeclareLost {
       nodes = List.copyOf(nodes);
     }

@@ -93,7 +93,7 @@ final class RemovalChecks {
   private static Check whileItReports() {
     return Check.named("placement.removal.while-it-reports")
         .of(Sites.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
-        .within(Placements.anyOperator(DIRECTORY, List.of(new DeclareLost(List.of(3))), 1))
+        .within(Placements.anyOperator(DIRECTORY, List.of(new DeclareLost(List.of(3), false)), 1))
         .invariant(
             "a node that the directory hears is not declared lost",
             view -> !view.only(TrueCharts.class).latest().isRemoved(3))

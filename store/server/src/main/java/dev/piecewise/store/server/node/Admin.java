@@ -177,12 +177,13 @@ final class Admin implements AutoCloseable {
   }
 
   private static State stateOf(ReplicaStatus log) {
-    if (log.trusted()) {
+    boolean isOld = log.belowFloor() || log.contradicted();
+    if (log.trusted() && !(isOld && log.leader() == Log.NOBODY)) {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
     if (log.refilling()) {
       return State.NO_LOG;
-    } else if (log.belowFloor()) {
+    } else if (isOld) {
       return State.OLD_LOG;
     }
     return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;

@@ -40,7 +40,7 @@ final class Petitions implements Machine<Placement.Answer> {
    */
   CompletableFuture<Ruling> ask(List<String> words) {
     ClusterConfig.require(
-        words.size() >= 3 || (words.size() == 2 && words.getLast().equalsIgnoreCase("LOST")),
+        words.size() >= 3 || (words.size() == 2 && declaresALoss(words.getLast())),
         "CHANGE takes an id, a verb and its arguments");
     ClusterConfig.require(waiting.size() < MOST_WAITING, "too many changes are waiting");
     long id = Long.parseLong(words.getFirst());
@@ -61,6 +61,10 @@ final class Petitions implements Machine<Placement.Answer> {
     }
   }
 
+  private static boolean declaresALoss(String verb) {
+    return verb.equalsIgnoreCase("LOST") || verb.equalsIgnoreCase("ABANDONED");
+  }
+
   static Change parse(String verb, List<String> arguments) {
     String name = verb.toUpperCase(Locale.ROOT);
     if (name.equals("JOIN")) {
@@ -71,8 +75,9 @@ final class Petitions implements Machine<Placement.Answer> {
               Address.parse(arguments.get(0)), Address.parse(arguments.get(1)), false, true);
       return new Change.Join(member.addresses(), Boolean.parseBoolean(arguments.get(2)));
     }
-    if (name.equals("LOST")) {
-      return new Change.DeclareLost(arguments.stream().map(Integer::valueOf).distinct().toList());
+    if (declaresALoss(name)) {
+      return new Change.DeclareLost(
+          arguments.stream().map(Integer::valueOf).distinct().toList(), name.equals("ABANDONED"));
     }
     ClusterConfig.require(arguments.size() <= 16, "a change has a few arguments");
     int subject = Integer.parseInt(arguments.getFirst());

@@ -51,6 +51,7 @@ public record RecoveryState(
    * How much one replica holds.
    *
    * @param incomplete whether its log is known to lack entries that it had, or that are committed
+   * @param contradicted whether some table holds a command that its log lacks
    * @param outgoing the previous voters, while its log is in a joint configuration
    * @param forgotten the position at the start of its log
    * @param stored the position at the end of its log
@@ -65,6 +66,7 @@ public record RecoveryState(
       boolean leading,
       boolean trusted,
       boolean incomplete,
+      boolean contradicted,
       boolean forcing,
       List<Integer> voters,
       List<Integer> outgoing,
