@@ -102,7 +102,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     if (2 * among(causes, NO_LOG).size() > voters) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
-    if (steps.isEmpty() && !among(causes, NO_LOG, OLD_LOG, COPYING).isEmpty()) {
+    if (steps.isEmpty() && 2 * among(causes, NO_LOG, OLD_LOG, COPYING).size() > voters) {
       return "Wait for an election, and for any copy. If it still does not serve, though its nodes"
           + " reach each other, no replica has every confirmed write: put back the latest"
           + " copy of a log or table that was lost, or if there is none, run `recover"

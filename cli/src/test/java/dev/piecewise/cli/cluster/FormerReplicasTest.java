@@ -130,12 +130,18 @@ class FormerReplicasTest {
       cluster.run("add", 3).succeeds();
       FORMER.forEach(node -> cluster.run("drain", node).succeeds());
       FORMER.forEach(node -> cluster.run("remove", node).succeeds());
-      cluster.awaitHealthy();
+      var grown = LocalCluster.in(new ClusterFolder(dir));
+      cluster.await(
+          "node 3 has the latest topology",
+          _ -> {
+            Survey survey = grown.survey();
+            return survey.reports().get(3).epoch() == survey.atlas().epoch();
+          });
       List.of(0, 1, 2, 4, 5).forEach(cluster::kill);
 
       var old = new ClusterFolder(image);
       try {
-        assertThat(Verb.run("up", "--dir", image).exitCode()).isNotZero();
+        FORMER.forEach(node -> Verb.run("start", "--dir", image, node));
         cluster.await(
             "all three have stopped", _ -> FORMER.stream().allMatch(node -> hasStopped(old, node)));
       } finally {
