@@ -11,3 +11,12 @@ carry the identity without it until their first start; until then they hold only
 **Test.** `DataFolderTest.aStoreOfAnotherClusterIsRefusedAndLeftAsItIs`, for each store, failed before the fix. Both scripts that showed the bug pass.
 
 **Cost.** The change of formats that is described in [the fix for damage](bug-01-damage-costs-one-replica.md). A store of another node of the same cluster is refused too.
+
+## Foreign folders that heard only from each other
+
+Three nodes with the folders of an earlier founding served its data, if they could not reach the other four nodes and those only coordinated. A restarted node waited for the nodes that may hold
+replicas, and here those were all foreign.
+
+Unless its description names the founding, a restarted node now lists no replica until half of all nodes have answered it, which only nodes of its own founding can.
+`BootstrapTest.aForeignFolderDoesNotServeBeforeHalfOfTheNodesHaveSeenIt` shows it. The cost is that such a cluster needs half of its nodes after a restart of all, coordinators included. Foreign folders on most
+nodes cannot be told from the right ones, unless the description names the founding.

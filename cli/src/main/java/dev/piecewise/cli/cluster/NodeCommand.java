@@ -157,7 +157,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
     Provenance provenance = joining == null ? Provenance.OPERATOR : Provenance.JOIN;
     Keeper.keep(
-        data, onFailure -> StoreNode.start(founded.get(), provenance, id, data, secret, onFailure));
+        data,
+        onFailure ->
+            StoreNode.start(
+                founded.get(), provenance, bootstrap.isConfirmed(), id, data, secret, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     bootstrap.awaitConfirmation(ended::isDone);
     ended.get();

@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -10,6 +11,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +91,39 @@ class BootstrapTest {
       nodes.start(0);
       nodes.awaitAllUp();
       assertThat(nodes.call(0, "GET", "key")).isEqualTo(new Reply.Bulk("real"));
+    }
+  }
+
+  /** The nodes that could refuse the folder hold no shard, and are slow to start. */
+  @Test
+  void aForeignFolderDoesNotServeBeforeHalfOfTheNodesHaveSeenIt() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      foundAndStart(nodes);
+      nodes.call(0, "SET", "key", "trial");
+      nodes.killAll();
+      Path trial = Files.move(nodes.data(0), dir.resolve("trial"));
+      Folders.erase(nodes.data(1));
+      Folders.erase(nodes.data(2));
+      foundAndStart(nodes);
+      nodes.killAll();
+
+      Folders.erase(nodes.data(0));
+      Files.move(trial, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      try (var client = new Client(members.getFirst().client().resolve(), TestCluster.PATIENCE)) {
+        for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+          assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
+        }
+      }
+      assertThat(nodes.status().shards().getFirst().diagnosis().cure())
+          .startsWith("Start nodes 1 and 2");
+
+      nodes.start(1);
+      nodes.start(2);
+      nodes.awaitRefusal(0, FOREIGN);
     }
   }
 

@@ -44,10 +44,12 @@ public final class Host implements Machine<Object> {
    * What a host is told when its node starts.
    *
    * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
+   * @param foundingConfirmed whether the operator, or most nodes, have named its folder's founding
    * @param readers the node's coordinators
    */
   public record Setting(
       Chart seed,
+      boolean foundingConfirmed,
       Member.Addresses addresses,
       List<Ref<ShardMap>> readers,
       List<Ref<Chart>> watchers) {}
@@ -116,7 +118,9 @@ public final class Host implements Machine<Object> {
       context.disk().write(List.of(new Disk.Delete(Rows.UNUSED)));
     }
     int leastTicks = firstStart ? 0 : settings.syncTicks();
-    sync = new TopologySync(setting.seed(), context.self().node(), leastTicks);
+    sync =
+        new TopologySync(
+            setting.seed(), context.self().node(), leastTicks, setting.foundingConfirmed());
     if (!chart.equals(Chart.NONE)) {
       settle(context);
       publish(context);

@@ -17,10 +17,14 @@ import java.util.stream.Stream;
  *
  * <p>That holds only for the nodes that it knows of. So it also waits a little, for a directory
  * that has moved to newer nodes to get in touch.
+ *
+ * <p>If nothing has yet shown that its folder is of this cluster's founding, half of all nodes must
+ * answer too. Only nodes of the same founding can.
  */
 final class TopologySync {
   private final Chart seed;
   private final int self;
+  private final boolean foundingConfirmed;
 
   /** Those whose topology this start has seen, and those that an operator has declared lost. */
   private final TreeSet<Integer> done = new TreeSet<>();
@@ -31,7 +35,8 @@ final class TopologySync {
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
-  TopologySync(Chart seed, int self, int leastTicks) {
+  TopologySync(Chart seed, int self, int leastTicks, boolean foundingConfirmed) {
+    this.foundingConfirmed = foundingConfirmed;
     ticksLeft = leastTicks;
     this.seed = seed;
     this.self = self;
@@ -65,7 +70,15 @@ final class TopologySync {
 
   boolean isComplete(Chart chart) {
     int mayBeSilent = isASoleMember(chart) ? 0 : 1;
-    return ticksLeft == 0 && !chart.equals(Chart.NONE) && awaited(chart).size() <= mayBeSilent;
+    return ticksLeft == 0
+        && !chart.equals(Chart.NONE)
+        && !mayBeForeign(chart)
+        && awaited(chart).size() <= mayBeSilent;
+  }
+
+  private boolean mayBeForeign(Chart chart) {
+    List<Integer> nodes = chart.remaining(seed.members().stream().map(Member::id).toList());
+    return !foundingConfirmed && 2 * nodes.stream().filter(done::contains).count() < nodes.size();
   }
 
   private boolean isASoleMember(Chart chart) {
@@ -76,7 +89,8 @@ final class TopologySync {
   List<Integer> awaited(Chart chart) {
     return Stream.concat(
             chart.members().stream(), seed.members().stream().skip(chart.members().size()))
-        .filter(node -> node.role() == Member.Role.HOLDER || node.role() == Member.Role.DRAINED)
+        .filter(node -> node.role() != Member.Role.COORDINATOR_ONLY || mayBeForeign(chart))
+        .filter(node -> node.role() != Member.Role.REMOVED)
         .map(Member::id)
         .filter(node -> !done.contains(node))
         .toList();

@@ -52,7 +52,7 @@ public final class Bootstrap {
   private final Secret secret;
   private final BootstrapRules rules;
   private Duration pause = FIRST_PAUSE;
-  private Optional<Bound> unconfirmed = Optional.empty();
+  private volatile Optional<Bound> unconfirmed = Optional.empty();
 
   public Bootstrap(ClusterConfig config, int id, Path folder, Secret secret) {
     this.secret = secret;
@@ -109,6 +109,11 @@ public final class Bootstrap {
       backOff();
       confirm(unconfirmed.get());
     }
+  }
+
+  /** Whether the operator's description, or most nodes, have named the folder's founding. */
+  public boolean isConfirmed() {
+    return unconfirmed.isEmpty();
   }
 
   private Optional<Affiliation> stored() throws IOException {

@@ -88,7 +88,7 @@ final class Rehearsal {
         StoreNode.found(config, id, scratch.resolve("" + id), Optional.empty());
         nodes.add(
             StoreNode.start(
-                config, Provenance.OPERATOR, id, scratch.resolve("" + id), secret, _ -> {}));
+                config, Provenance.OPERATOR, true, id, scratch.resolve("" + id), secret, _ -> {}));
       }
       play(config.node(0).client(), endNanos);
     } finally {

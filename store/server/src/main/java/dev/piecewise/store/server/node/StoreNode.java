@@ -57,6 +57,7 @@ public final class StoreNode implements AutoCloseable {
   private StoreNode(
       ClusterConfig config,
       Provenance provenance,
+      boolean foundingConfirmed,
       int id,
       Path folder,
       UnaryOperator<NodeSettings> more) {
@@ -65,7 +66,10 @@ public final class StoreNode implements AutoCloseable {
     this.wiring = new Wiring(config, id);
     NodeSettings settings = more.apply(settings(id));
     this.node =
-        Node.open(settings, Wiring.codec(), wiring.bindings(provenance, membership(settings)));
+        Node.open(
+            settings,
+            Wiring.codec(),
+            wiring.bindings(provenance, foundingConfirmed, membership(settings)));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -108,6 +112,7 @@ public final class StoreNode implements AutoCloseable {
         new StoreNode(
             config,
             Provenance.OPERATOR,
+            true,
             id,
             folder,
             it -> it.onFailure(failed::completeExceptionally))) {
@@ -150,16 +155,19 @@ public final class StoreNode implements AutoCloseable {
 
   /** Claims a folder that is new, and refuses one that is another's. */
   static void claim(ClusterConfig config, int id, Path folder) {
-    new StoreNode(config, Provenance.OPERATOR, id, folder, settings -> settings).close();
+    new StoreNode(config, Provenance.OPERATOR, true, id, folder, settings -> settings).close();
   }
 
   /**
    * Recovers whatever the folder holds, which may be nothing, and serves until it is closed or
    * fails. A {@link Keeper} knows what to do then.
+   *
+   * @param foundingConfirmed see {@link Bootstrap#isConfirmed}
    */
   public static StoreNode start(
       ClusterConfig config,
       Provenance provenance,
+      boolean foundingConfirmed,
       int id,
       Path folder,
       Secret secret,
@@ -173,6 +181,7 @@ public final class StoreNode implements AutoCloseable {
         new StoreNode(
             config,
             provenance,
+            foundingConfirmed,
             id,
             folder,
             it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));

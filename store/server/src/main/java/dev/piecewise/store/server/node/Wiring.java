@@ -91,7 +91,8 @@ final class Wiring {
     }
   }
 
-  List<Binding> bindings(Provenance provenance, AddressBook.Listener membership) {
+  List<Binding> bindings(
+      Provenance provenance, boolean foundingConfirmed, AddressBook.Listener membership) {
     PlacementSettings placement = config.tuning().placement();
     int replicas =
         Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
@@ -111,7 +112,8 @@ final class Wiring {
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .placedWith("shard"),
         bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
-        bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
+        bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
+            .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))
             .placedWith("shard"),
@@ -123,9 +125,10 @@ final class Wiring {
                     : new AddressBook(config.nodes().size(), provenance, membership)));
   }
 
-  private Host.Setting hostSetting() {
+  private Host.Setting hostSetting(boolean foundingConfirmed) {
     return new Host.Setting(
         config.chartOf(config.nodes().size()),
+        foundingConfirmed,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
         watchers());
