@@ -117,7 +117,11 @@ class UnfinishedRecordingTest {
     Subject subject =
         (storage, sink) -> {
           Follower follower = maker.apply(storage);
-          recording.forEach(entry -> sink.test(follower, entry));
+          for (Entry entry : recording) {
+            if (!sink.test(follower, entry)) {
+              return;
+            }
+          }
         };
     return new Conformance(folder, folder).check(List.of(subject)).getFirst();
   }
