@@ -1,13 +1,11 @@
 package dev.piecewise.cli.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -58,6 +56,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       var cluster = new LocalCluster(folder, shaped.named(name), tenure);
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
+        cluster.heapFor(cluster.ids().size(), 0);
         folder.found(cluster.config, keys);
       } else if (!name.equals(shaped.name())) {
         throw new Exit(
@@ -85,6 +84,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     in(folder);
     try (var _ = folder.lock()) {
       LocalCluster cluster = in(folder);
+      cluster.heapFor(count, count);
       int first = cluster.config.nodes().size();
       for (int id = first; id < first + count; id++) {
         cluster = cluster.admit(id, coordinatorOnly);
@@ -220,9 +220,11 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     try {
       var wanted = new ArrayList<>(ids);
       List<Integer> silent = Survey.silentAmong(config, wanted);
+      int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
+      Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
       while (!silent.isEmpty()) {
         for (int id : silent) {
-          if (!keepStarting(id, spawned)) {
+          if (!keepStarting(id, heap, spawned)) {
             markRemoved(id);
             wanted.remove(Integer.valueOf(id));
           }
@@ -250,12 +252,13 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
    * A process that is not ours may be starting, paused or dying, so it is left to show which.
    * Returns false if ours has ended with success, as only a removed node's does.
    */
-  private boolean keepStarting(int id, Map<Integer, Process> spawned) throws IOException {
+  private boolean keepStarting(int id, Heap heap, Map<Integer, Process> spawned)
+      throws IOException {
     var node = new NodeProcess(folder, id);
     Process ours = spawned.get(id);
     if (ours == null && node.find().isEmpty()) {
       Ports.requireFree(List.of(config.node(id)));
-      spawned.put(id, node.spawn(processorsForEach(), needsFullHeaps(), tenure));
+      spawned.put(id, node.spawn(processorsForEach(), heap, tenure));
     } else if (ours != null && !ours.isAlive()) {
       if (ours.exitValue() == Exit.HELD) {
         return false;
@@ -274,11 +277,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     return Math.clamp(share, 2, 8);
   }
 
-  /** A cluster with few shards is a trial, and had better start quickly and stay small. */
-  private boolean needsFullHeaps() {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return config.shards() >= 128 && memory / config.nodes().size() >= 4L << 30;
+  /** Ends the verb if so many more processes do not fit, once so many more nodes have joined. */
+  private Heap heapFor(int starting, int joining) throws IOException {
+    return NodeProcess.heapFor(folder, config.ids().size() + joining, config.shards(), starting);
   }
 
   private void requireGone(List<Integer> ids) throws InterruptedException {

@@ -1,10 +1,12 @@
 package dev.piecewise.cli.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.piecewise.cli.Piecewise;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -56,24 +58,46 @@ record NodeProcess(ClusterFolder folder, int id) {
   }
 
   private static boolean isNodeUsing(ProcessHandle process, Path... paths) {
-    List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+    List<String> arguments = argumentsOf(process);
     return arguments.containsAll(List.of(Piecewise.class.getName(), "node"))
         && Stream.of(paths).map(Path::toString).anyMatch(arguments::contains);
   }
 
   /**
-   * Starts a process that acts as if it had so many processors.
-   *
-   * @param fullHeap whether to take the whole heap at once, so that no collection has to grow it
+   * The heap for each of so many nodes, of which some are about to start. Ends the verb if the
+   * machine has too little memory.
    */
-  Process spawn(int processors, boolean fullHeap, LocalCluster.Tenure tenure) throws IOException {
+  static Heap heapFor(ClusterFolder folder, int nodes, int shards, int starting)
+      throws IOException {
+    long usable =
+        Heap.usableOf(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    Heap heap = Heap.in(standardOptions()).sharing(usable, nodes, shards, givenOptions());
+    List<Heap> running =
+        ProcessHandle.allProcesses()
+            .filter(process -> isNodeUsing(process, folder.configFile()))
+            .map(process -> Heap.in(argumentsOf(process)))
+            .toList();
+    heap.requireRoom(usable, starting, running);
+    return heap;
+  }
+
+  private static List<String> argumentsOf(ProcessHandle process) {
+    return process.info().arguments().map(List::of).orElse(List.of());
+  }
+
+  /** Starts a process that acts as if it had so many processors. */
+  Process spawn(int processors, Heap heap, LocalCluster.Tenure tenure) throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       // In a session of its own, it is spared the Ctrl-C and the hang-up of this terminal.
       command.add(SETSID.toString());
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(javaOptions(processors, fullHeap));
+    command.addAll(standardOptions());
+    command.add("-XX:ActiveProcessorCount=" + processors);
+    command.addAll(heap.options());
+    command.addAll(givenOptions());
     command.addAll(List.of(Piecewise.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
@@ -97,23 +121,18 @@ record NodeProcess(ClusterFolder folder, int id) {
     return process;
   }
 
-  private static List<String> javaOptions(int processors, boolean fullHeap) throws IOException {
-    var options = new ArrayList<String>();
+  private static List<String> standardOptions() throws IOException {
     try (InputStream file = NodeProcess.class.getResourceAsStream("/node.options")) {
-      new String(file.readAllBytes(), StandardCharsets.UTF_8)
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .filter(line -> line.startsWith("-"))
-          .forEach(options::add);
+          .toList();
     }
-    options.add("-XX:ActiveProcessorCount=" + processors);
-    if (!fullHeap) {
-      options.add("-Xms1g");
-    }
-    String extra = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
-    if (!extra.isEmpty()) {
-      options.addAll(List.of(extra.split("\\s+")));
-    }
-    return options;
+  }
+
+  private static List<String> givenOptions() {
+    String given = System.getenv().getOrDefault("PIECEWISE_NODE_OPTIONS", "").strip();
+    return given.isEmpty() ? List.of() : List.of(given.split("\\s+"));
   }
 
   private static String classPath() {
