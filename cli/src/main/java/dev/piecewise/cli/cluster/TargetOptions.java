@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.util.Optional;
@@ -28,12 +29,19 @@ public final class TargetOptions extends FolderOption {
     return Survey.configAt(Exit.onBadInput(() -> Address.parse(connect)));
   }
 
+  @Override
+  Secret secret() {
+    return connect == null ? folder().secretFile().read() : super.secret();
+  }
+
   /** Empty unless it is on this machine. */
   public Optional<LocalCluster> local() {
     return connect == null ? Optional.of(LocalCluster.in(folder())) : Optional.empty();
   }
 
   Status status() {
-    return connect == null ? LocalCluster.in(folder()).status() : Survey.of(config()).status();
+    return connect == null
+        ? LocalCluster.in(folder()).diagnose()
+        : Survey.of(config()).forDiagnosis().status();
   }
 }
