@@ -201,4 +201,44 @@ class MisbehavingHandlerTest {
       RELEASE.countDown();
     }
   }
+
+  record Members(Set<String> names) {
+    Members {
+      names = Set.copyOf(names);
+    }
+  }
+
+  @Test
+  void aRecordThatHidesTheOrderOfItsSetIsRefused() {
+    Violation violation = violationOf(between(() -> new Greeter(new Members(NAMES)), Idle::new));
+    assertThat(violation.detail()).contains("The constructor of Members copies a set");
+  }
+
+  private static final Set<String> NAMES = Set.of("ann", "bob");
+
+  static final class Chooser extends Idle {
+    String leader;
+
+    @Override
+    public void receive(Object message, Context context) {
+      leader = NAMES.iterator().next();
+    }
+  }
+
+  static final class Doorman extends Idle {
+    boolean known;
+
+    @Override
+    public void receive(Object message, Context context) {
+      known = NAMES.contains(((String) message).substring(1));
+    }
+  }
+
+  @Test
+  void aConstantSetMayBeAskedButNotIterated() {
+    assertThat(violationOf(between(() -> new Greeter("ann"), Chooser::new)).promise())
+        .contains("Chooser.receive can see the order of MisbehavingHandlerTest.NAMES");
+    assertThat(between(() -> new Greeter("ann"), Doorman::new).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+  }
 }

@@ -1,7 +1,9 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.machine.Machine;
 import java.util.function.Function;
 
 /**
@@ -12,8 +14,16 @@ public record Audit(Local after, Frozen frozen, Reaction reaction) {
   public static Audit run(Wiring wiring, Route home, Frozen before, Input input, Choices choices) {
     var local = (Local) before.thaw();
     Object machine = local.machine;
-    Reaction reaction =
-        Activation.run(wiring, home, local, withCopy(input, Frozen::thaw), choices, true);
+    Input copy;
+    try {
+      copy = withCopy(input, Frozen::thaw);
+    } catch (CannotCopy e) {
+      throw Found.thrown(
+          e,
+          Activation.handler(machine == null ? Machine.class : machine.getClass(), input),
+          wiring.nameOf(home.part()));
+    }
+    Reaction reaction = Activation.run(wiring, home, local, copy, choices, true);
     var audit = new Audit(local, local.freeze(wiring, home), reaction);
     if (wiring.wantsSecondRun()
         && !audit.repeats(wiring, home, before, input, choices, Frozen::thawBackwards)) {

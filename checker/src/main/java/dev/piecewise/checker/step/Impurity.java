@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Reads a machine's bytecode for clocks, randomness and threads. Running a handler twice cannot be
- * trusted to show them: two readings of a clock are usually equal.
+ * trusted to show them: two readings of a clock are usually equal. Nor does it show the order of a
+ * constant set, which changes only from one JVM to the next.
  */
 final class Impurity {
   private static final Pattern FORBIDDEN =
@@ -85,14 +87,20 @@ final class Impurity {
                   Kind.NONDETERMINISM,
                   machine.getSimpleName() + " is not deterministic: " + finding,
                   piece,
-                  "Take clocks, choices and timers from the Context.");
+                  "Take clocks, choices and timers from the Context. Make a constant whose order"
+                      + " can show a list, a TreeSet or a TreeMap.");
             });
   }
 
   private String search() {
     while (!waiting.isEmpty()) {
       Call caller = waiting.remove();
-      for (Call callee : callsIn(caller)) {
+      List<Instruction> code = codeOf(caller);
+      Optional<String> constant = UnorderedConstants.exposedBy(code, loader);
+      if (constant.isPresent()) {
+        return caller + " can see the order of " + constant.get();
+      }
+      for (Call callee : code.stream().flatMap(Impurity::callsOf).toList()) {
         if (FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
           return caller + " calls " + callee;
         } else if (seen.add(callee)) {
@@ -103,14 +111,16 @@ final class Impurity {
     return null;
   }
 
-  private List<Call> callsIn(Call caller) {
+  private List<Instruction> codeOf(Call caller) {
     return methodsOf(caller.owner)
         .filter(
             method ->
                 method.methodName().equalsString(caller.name)
                     && method.methodType().equalsString(caller.descriptor))
         .flatMap(method -> method.code().stream())
-        .flatMap(code -> code.elementStream().flatMap(Impurity::callsOf))
+        .flatMap(code -> code.elementStream())
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
         .toList();
   }
 

@@ -25,7 +25,17 @@ final class Freezer {
   final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>();
   private Field lastField;
 
+  private final boolean vetsRecords;
+
+  /** How many sets and maps so far iterate in an order that the checker has not chosen. */
+  private int unruly;
+
   Freezer(Object root) {
+    this(root, true);
+  }
+
+  private Freezer(Object root, boolean vetsRecords) {
+    this.vetsRecords = vetsRecords;
     add(root);
   }
 
@@ -35,8 +45,10 @@ final class Freezer {
       return;
     }
     Shape shape = Shape.of(object);
+    unruly += Unordered.isUnruly(object, shape) ? 1 : 0;
     switch (shape.kind) {
-      case RECORD, LAMBDA -> addAll(shape.kind, shape, Values.parts(object, shape));
+      case RECORD -> addRecord(object, shape);
+      case LAMBDA -> addAll(shape.kind, shape, Values.parts(object, shape));
       case OPTIONAL -> addAll(shape.kind, null, Values.parts(object, shape));
       case FIXED_LIST -> {
         addAll(shape.kind, null, Values.parts(object, shape));
@@ -60,6 +72,30 @@ final class Freezer {
           tokens.add(new Frozen.Again(index));
         }
       }
+    }
+  }
+
+  private void addRecord(Object record, Shape shape) {
+    tokens.add(new Frozen.Open(Kind.RECORD, shape, shape.fields.length));
+    for (int field = 0; field < shape.fields.length; field++) {
+      int before = unruly;
+      add(shape.get(record, field));
+      if (vetsRecords && unruly > before && !shape.keepingStandIns.contains(field)) {
+        requireStandInsKept(record);
+        shape.keepingStandIns.add(field);
+      }
+    }
+  }
+
+  /** A record can be rebuilt only by its constructor, which may undo the checker's order. */
+  private static void requireStandInsKept(Object record) {
+    Object copy = new Thawer(new Freezer(record, false).tokens.toArray(), false).next();
+    if (new Freezer(copy, false).unruly > 0) {
+      throw new CannotCopy(
+          "The constructor of "
+              + record.getClass().getSimpleName()
+              + " copies a set or map that has no order, so the order would differ from one JVM to"
+              + " the next. Hold a sorted list, or make the copy before calling the constructor.");
     }
   }
 

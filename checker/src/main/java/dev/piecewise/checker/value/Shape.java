@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objenesis.ObjenesisStd;
@@ -124,6 +125,9 @@ final class Shape {
 
   /** Whether the types alone show that its objects are values, with no sets or maps inside. */
   final boolean flat;
+
+  /** The fields of a record whose constructor was seen to leave {@link Unordered} alone. */
+  final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
 
   private final Constructor<?> constructor;
   private final ObjectInstantiator<?> instantiator;

@@ -21,6 +21,17 @@ import java.util.function.Predicate;
 final class Unordered {
   private Unordered() {}
 
+  /** Whether this is a set or map whose order is up to the JVM. */
+  static boolean isUnruly(Object object, Shape shape) {
+    int size =
+        switch (shape.kind) {
+          case FIXED_SET, HASH_SET -> ((Set<?>) object).size();
+          case FIXED_MAP, HASH_MAP -> ((Map<?, ?>) object).size();
+          default -> 0;
+        };
+    return size > 1 && shape.type.getNestHost() != Unordered.class;
+  }
+
   static final class MutableSet extends LinkedHashSet<Object> {}
 
   static final class MutableMap extends LinkedHashMap<Object, Object> {}

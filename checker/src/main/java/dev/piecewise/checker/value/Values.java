@@ -27,6 +27,11 @@ public final class Values {
     return obstacle(value, true);
   }
 
+  /** Whether this is a set or map that may iterate differently in another JVM. */
+  public static boolean hasNoFixedOrder(Object object) {
+    return object != null && Unordered.isUnruly(object, Shape.of(object));
+  }
+
   /** Whether this is a value with nothing inside whose order is left open. */
   static boolean isPlain(Object value) {
     return obstacle(value, false) == null;
