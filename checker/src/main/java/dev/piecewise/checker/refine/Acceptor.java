@@ -41,6 +41,7 @@ public final class Acceptor {
   private final Map<Set<Candidate>, Candidates> known = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
   private volatile Candidates start;
+  private volatile boolean overflowed;
 
   public Acceptor(Wiring real, Allowance allowance, Coverage coverage) {
     this.allowance = allowance;
@@ -60,6 +61,28 @@ public final class Acceptor {
   /** Goes on from one of this automaton's states with one explanation at a time. */
   public Explanation witness(Explanation from) {
     return new Witness(this, states.hunches, from, ((Candidates) from).all);
+  }
+
+  /**
+   * Goes on with every explanation, and with one at a time once they are too many. So it gives up
+   * only on a run that nothing was found to explain.
+   */
+  public Explanation allWhileFew(Explanation from) {
+    return step -> {
+      try {
+        return allWhileFew(from.after(step));
+      } catch (GaveUp gaveUp) {
+        if (gaveUp.isForWantOfResources()) {
+          throw gaveUp;
+        }
+        return witness(from).after(step);
+      }
+    };
+  }
+
+  /** Whether some run has had too many explanations to list. */
+  public boolean hasOverflowed() {
+    return overflowed;
   }
 
   /** Roughly how much memory has been built up. */
@@ -130,6 +153,7 @@ public final class Acceptor {
         }
       }
       if (candidates.size() > MOST_CANDIDATES) {
+        overflowed = true;
         throw new GaveUp(
             "more than "
                 + MOST_CANDIDATES

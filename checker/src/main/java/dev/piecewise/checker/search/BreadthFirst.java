@@ -66,7 +66,7 @@ final class BreadthFirst {
   void run(List<History> from) {
     var writer = new StateWriter(seen);
     for (History history : from) {
-      State start = catalog.pack(session.resume(history, 0, true, false), true);
+      State start = catalog.pack(Session.resume(session.exactWorld(true), history, 0), true);
       starts.putIfAbsent(start.toBytes(), history);
       writer.add(start);
     }

@@ -147,10 +147,14 @@ final class Campaign {
     } catch (GaveUp gaveUp) {
       if (gaveUp.steps != null) {
         throw gaveUp;
-      } else if (session.allowance.isTimeUp()) {
+      } else if (gaveUp.isForWantOfResources()) {
         return 0;
       }
-      owner.cutShort(gaveUp.getMessage());
+      // The search goes on, since another run may show a violation for certain.
+      session.unexplained =
+          new GaveUp(
+              "cannot tell whether the model explains a run: " + gaveUp.getMessage(),
+              (world == null ? way.history() : world.history()).steps());
     } catch (Found found) {
       throw new Counterexample(
           found.violation, (world == null ? way.history() : world.history()).steps());

@@ -18,6 +18,7 @@ import dev.piecewise.checker.world.History;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 
@@ -73,6 +74,9 @@ public final class Checker {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
       Verdict verdict = crew.supervise(this::search, this::reportProgress);
+      if (verdict != Verdict.EXHAUSTED) {
+        session.requireAllExplained();
+      }
       List<String> missing = session.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
@@ -83,7 +87,8 @@ public final class Checker {
       }
       Evidence evidence = Evidence.of(session, found);
       return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
-    } catch (GaveUp gaveUp) {
+    } catch (GaveUp last) {
+      GaveUp gaveUp = Objects.requireNonNullElse(session.unexplained, last);
       if (gaveUp.isForWantOfResources() && missedByScouts != null) {
         return unfinished(gaveUp.getMessage());
       }
@@ -175,9 +180,7 @@ public final class Checker {
     if (staged != null) {
       covered.add("from " + startsUsed + " states where " + staged.goal().name());
     }
-    long cutShort = session.cutShort.sum();
-    caveat = cutShort == 0 ? "" : "; " + cutShort + " ended early, as " + session.whyCutShort;
-    covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
+    covered.add(sampled() + " within " + check.describe(deep.bounds()));
   }
 
   /** Whether a search for new starts merely found none, so that the old ones will have to do. */

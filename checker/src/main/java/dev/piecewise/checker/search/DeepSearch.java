@@ -2,7 +2,6 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search;
-import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.world.History;
 import java.util.List;
 import java.util.Queue;
@@ -64,9 +63,6 @@ final class DeepSearch {
                 .run(number * each, Math.min(runs, (number + 1) * each));
           }
         });
-    if (10 * session.cutShort.sum() > session.schedules.sum()) {
-      throw new GaveUp(session.cutShort.sum() + " runs ended early, as " + session.whyCutShort);
-    }
   }
 
   boolean isOver() {
@@ -78,10 +74,5 @@ final class DeepSearch {
 
   void reached(History history) {
     found.add(history);
-  }
-
-  void cutShort(String why) {
-    session.whyCutShort = why;
-    session.cutShort.increment();
   }
 }

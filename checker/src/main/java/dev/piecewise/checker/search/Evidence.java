@@ -42,7 +42,9 @@ record Evidence(Violation violation, Path file) {
   static Path undecided(Session session, GaveUp gaveUp) {
     var doubt =
         new Violation(
-            Violation.Kind.PROGRESS,
+            gaveUp.equals(session.unexplained)
+                ? Violation.Kind.REFINEMENT
+                : Violation.Kind.PROGRESS,
             "undecided",
             session.wiring.subjectName(),
             gaveUp.getMessage());

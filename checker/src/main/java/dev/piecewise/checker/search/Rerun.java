@@ -26,7 +26,7 @@ public final class Rerun {
   }
 
   public World newWorld() {
-    return session.newWorld(false);
+    return session.exactWorld(false);
   }
 
   /** A world that has taken some steps again, for a search to go on from. */

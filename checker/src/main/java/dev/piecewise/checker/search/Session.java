@@ -7,12 +7,15 @@ import dev.piecewise.checker.refine.Acceptor;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.Explanation;
+import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /** What the parts of one run of a check share. */
 final class Session {
@@ -31,10 +34,8 @@ final class Session {
   final LongAdder schedules = new LongAdder();
   final LongAdder steps = new LongAdder();
 
-  /** The runs that the model could not follow to their end. */
-  final LongAdder cutShort = new LongAdder();
-
-  volatile String whyCutShort;
+  /** A random run that the model was not found to explain, nor shown not to. Or null. */
+  volatile GaveUp unexplained;
 
   /** How many deep searches have begun, so that each gets other seeds. */
   int searches;
@@ -57,16 +58,37 @@ final class Session {
 
   /** A witnessed world makes do with one explanation by the model. */
   World newWorld(boolean audited, boolean witnessed) {
-    Acceptor model = acceptor;
-    return new World(
-        wiring,
-        () -> model == null ? null : witnessed ? model.witness(model.start()) : model.start(),
-        audited);
+    return newWorld(
+        audited,
+        model -> witnessed ? model.witness(model.start()) : model.allWhileFew(model.start()));
   }
 
-  /** A world that has taken some steps again. Those of the first {@code free} cost no budget. */
+  /** One whose state can be packed, since it keeps every explanation or gives up. */
+  World exactWorld(boolean audited) {
+    return newWorld(audited, Acceptor::start);
+  }
+
+  private World newWorld(boolean audited, Function<Acceptor, Explanation> start) {
+    Acceptor model = acceptor;
+    return new World(wiring, () -> model == null ? null : start.apply(model), audited);
+  }
+
+  boolean isModelTooLarge() {
+    return acceptor != null && acceptor.hasOverflowed();
+  }
+
+  void requireAllExplained() {
+    if (unexplained != null) {
+      throw unexplained;
+    }
+  }
+
   World resume(History history, int free, boolean audited, boolean witnessed) {
-    World world = newWorld(audited, witnessed);
+    return resume(newWorld(audited, witnessed), history, free);
+  }
+
+  /** Makes a new world take some steps again. Those of the first {@code free} cost no budget. */
+  static World resume(World world, History history, int free) {
     // The run that first took these steps has tested them.
     world.testInvariantsEvery(Integer.MAX_VALUE);
     for (Step step : history.steps()) {

@@ -78,7 +78,7 @@ final class Shrinker {
   private void attempt(List<Step> steps, boolean loosely) {
     work += (1L + steps.size()) * (audited ? 20 : 1);
     try {
-      World world = session.newWorld(audited);
+      World world = session.newWorld(audited, session.isModelTooLarge());
       follow(world, steps, loosely);
       if (best.violation.kind() == Violation.Kind.PROGRESS) {
         judge(world, steps, loosely);
@@ -102,7 +102,7 @@ final class Shrinker {
     work += STEPS_TO_SEE_IT_FINISH;
     for (Condition done :
         new CalmWalk(world, new SplittableRandom(0)).unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
-      World again = session.newWorld(false);
+      World again = session.newWorld(false, session.isModelTooLarge());
       follow(again, steps, loosely);
       if (session.check.patience().isEmpty()) {
         Stuck.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);

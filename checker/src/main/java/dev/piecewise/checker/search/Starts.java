@@ -17,6 +17,7 @@ record Starts(Session session) {
     if (!search.found().isEmpty()) {
       return search.found();
     }
+    session.requireAllExplained();
     session.allowance.requireTime();
     throw new Counterexample(session.neverReaches(List.of(stage.goal().name())), List.of());
   }
