@@ -6,6 +6,7 @@ import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static dev.piecewise.checker.Fixtures.violationOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
@@ -207,5 +208,18 @@ class ProgressTest {
             .run(OPTIONS);
     assertThat(result.violation().orElseThrow().headline())
         .isEqualTo("unreached: never reaches a crash, rare");
+  }
+
+  @Test
+  void anExhaustiveSearchHoldsWorkToItsPatience() {
+    Check slow = asking(false, 100, 1).faults(Faults.reordering());
+    assertThat(violationOf(slow.patience(150), OPTIONS).kind()).isEqualTo(Violation.Kind.PROGRESS);
+    assertThat(slow.patience(250).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  @Test
+  void anExhaustiveSearchRefusesToPromiseThatNoTimerIsNeeded() {
+    assertThatThrownBy(() -> asking(true, 0, 0).promptly(10, _ -> true).run(OPTIONS))
+        .isInstanceOf(CompositionError.class);
   }
 }

@@ -2,6 +2,7 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
@@ -117,6 +118,10 @@ public final class Checker {
     if (last.samples()) {
       sample();
       return Verdict.SAMPLED;
+    } else if (check.isPrompt()) {
+      throw new CompositionError(
+          "The check %s must finish promptly, which only a deep search tests. Give it one.",
+          check.name());
     }
     List<History> starts = List.of(History.EMPTY);
     if (last instanceof Search.Staged staged) {

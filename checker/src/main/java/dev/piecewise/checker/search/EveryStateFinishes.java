@@ -19,17 +19,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Finds, for every state of an exhaustive pass, a calm continuation that finishes the work. Deepest
  * states go first, so most are one step from a state that is known to have one.
  */
 final class EveryStateFinishes {
+  private static final int SLOTS_FOR_EACH_STATE = 4;
+
   private final Session session;
   private final Catalog catalog;
   private final BreadthFirst pass;
   private final Condition done;
   private final StateSet finishing;
+
+  /**
+   * By a state's hash, at least as many steps as its continuation took. Null without a patience. A
+   * collision can only make work look longer, and then {@link Progress#judge} decides.
+   */
+  private final AtomicIntegerArray distances;
 
   EveryStateFinishes(Session session, Catalog catalog, BreadthFirst pass, Condition done) {
     this.session = session;
@@ -37,6 +46,16 @@ final class EveryStateFinishes {
     this.pass = pass;
     this.done = done;
     finishing = new StateSet(session.crew, session.options);
+    int slots = Math.clamp(SLOTS_FOR_EACH_STATE * pass.states(), 1 << 16, 1 << 27);
+    distances = session.check.patience().isPresent() ? new AtomicIntegerArray(slots) : null;
+  }
+
+  private int slotOf(Bytes state) {
+    return Math.floorMod(Features.mix(0, state.hashCode()), distances.length());
+  }
+
+  private int distanceOf(State state) {
+    return distances == null ? 0 : distances.get(slotOf(state.toBytes()));
   }
 
   void run() {
@@ -67,6 +86,10 @@ final class EveryStateFinishes {
     private List<Step> chosenSteps;
     private double totalWeight;
     private boolean joined;
+
+    /** How many steps were left to take where the walk ended. */
+    private long beyond;
+
     private Block block;
 
     Walker(SplittableRandom random) {
@@ -100,6 +123,7 @@ final class EveryStateFinishes {
       visited.clear();
       steps.clear();
       joined = writer.contains(state);
+      beyond = joined ? distanceOf(state) : 0;
       while (!joined) {
         visited.add(state.toBytes());
         if (done.holds(successors.view(state))) {
@@ -110,6 +134,7 @@ final class EveryStateFinishes {
         if (!joined && (totalWeight == 0 || steps.size() == CalmWalk.MOST_STEPS)) {
           if (session.check.patience().isPresent()) {
             Progress.judge(session, path(), done);
+            beyond = session.check.patience().getAsInt();
           } else {
             Stuck.requireWayOut(
                 session.wiring, catalog, state, done, this::path, Stuck.MOST_STATES);
@@ -120,12 +145,28 @@ final class EveryStateFinishes {
           steps.addAll(chosenSteps);
         }
       }
+      if (distances != null) {
+        requireWithinPatience();
+      }
       visited.forEach(each -> writer.add(State.of(each)));
       writer.flush();
     }
 
+    private void requireWithinPatience() {
+      for (int index = 0; index < visited.size(); index++) {
+        int distance = Math.clamp(beyond + visited.size() - 1 - index, 0, Integer.MAX_VALUE);
+        distances.accumulateAndGet(slotOf(visited.get(index)), distance, Math::max);
+      }
+      if (beyond + Math.max(0, visited.size() - 1) > session.check.patience().getAsInt()) {
+        Progress.judge(session, pass.pathTo(origin, block), done);
+      }
+    }
+
     private void consider(State next) {
-      joined = joined || writer.contains(next);
+      if (!joined && writer.contains(next)) {
+        joined = true;
+        beyond = 1L + distanceOf(next);
+      }
       double weight =
           successors.move.input() instanceof Input.Remind remind
                   && remind.urgency() == Input.Urgency.TIMER
