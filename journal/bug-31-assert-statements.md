@@ -1,0 +1,11 @@
+# B31: the launcher ignored `assert`, so JUnit's traces did not replay
+
+**How it showed.** An `assert` in a handler failed under Maven's tests. `./piecewise check` called the same check `exhausted`, and `replay` said that nothing went wrong any more.
+
+**Cause.** Maven's tests run with `-ea`, and the launcher did not.
+
+**Fix.** The launcher passes `-ea` to every verb that runs checks, models or traces. Nodes run as before.
+
+**Test.** `LauncherTest`.
+
+**Cost.** The assertions of a library under test now run too.
