@@ -18,7 +18,7 @@ public record Replay(Outcome outcome, int step, Optional<Violation> violation, S
     DIVERGED,
     /** Every step did what it did before, and nothing went wrong. */
     HELD,
-    /** It ends where the checker cannot tell whether the work can finish. */
+    /** The checker cannot judge the run, or none of its steps is possible any more. */
     UNDECIDED
   }
 }

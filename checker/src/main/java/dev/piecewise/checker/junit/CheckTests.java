@@ -65,5 +65,6 @@ public final class CheckTests {
             .orElseThrow(() -> new AssertionError("the suite has no check " + name))
             .replay(file);
     Assertions.assertTrue(replay.violation().isEmpty(), replay::report);
+    Assertions.assertNotEquals(Replay.Outcome.UNDECIDED, replay.outcome(), replay::report);
   }
 }

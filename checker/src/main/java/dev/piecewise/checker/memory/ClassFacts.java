@@ -42,9 +42,22 @@ record ClassFacts(String hash, SortedSet<String> names, String lookup, String ou
               "java/lang/(Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean)",
               "java/lang/(Runtime|ProcessBuilder|ProcessHandle)\\..*",
               "java/time/\\w+\\.(now|system\\w*)",
-              "java/io/(File|FileInputStream|FileReader|RandomAccessFile)\\..*",
-              "java/nio/(file/Files|channels/\\w+)\\..*",
-              "java/net/(URL|Socket|http/HttpClient)\\..*"));
+              "java/io/(File|FileInputStream|FileReader|RandomAccessFile|Console)\\..*",
+              "java/nio/(file|channels)/.*",
+              "java/util/(zip/ZipFile|jar/JarFile)\\..*",
+              "java/(net|sql|util/prefs|lang/management|lang/foreign)/.*",
+              "java/lang/IO\\.readln",
+              "java/util/(Calendar\\.getInstance|(Locale|TimeZone)\\.getDefault)",
+              "java/lang/(Strict)?Math\\.random",
+              "java/util/UUID\\.randomUUID",
+              "java/util/random/RandomGenerator\\.(getDefault|of)",
+              "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*"));
+
+  /** Only their parameters tell these from calls that are given a seed or a time. */
+  private static final Pattern UNSEEDED =
+      Pattern.compile(
+          "java/util/((Date|GregorianCalendar|Random|SplittableRandom)\\.<init>\\(\\)V"
+              + "|Collections\\.shuffle\\(Ljava/util/List;\\)V)");
 
   static ClassFacts of(byte[] bytes) {
     var names = new TreeSet<String>();
@@ -62,7 +75,10 @@ record ClassFacts(String hash, SortedSet<String> names, String lookup, String ou
         case MemberRefEntry member when member.owner().asInternalName().startsWith("java/") -> {
           String call = member.owner().asInternalName() + "." + member.name();
           lookup = LOOKUP.matcher(call).matches() ? call : lookup;
-          outsideInput = OUTSIDE_INPUT.matcher(call).matches() ? call : outsideInput;
+          if (OUTSIDE_INPUT.matcher(call).matches()
+              || UNSEEDED.matcher(call + member.type()).matches()) {
+            outsideInput = call;
+          }
         }
         default -> {}
       }

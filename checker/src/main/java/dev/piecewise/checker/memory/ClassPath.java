@@ -3,6 +3,7 @@ package dev.piecewise.checker.memory;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,11 +25,19 @@ public record ClassPath(List<Path> entries) {
   /** Changes whenever a jar or a class file is written, and costs almost nothing. */
   public String stamp() {
     return Hashes.of(
-        entries.stream()
-            .flatMap(entry -> filesUnder(entry.toFile()))
-            .filter(file -> file.getName().endsWith(".class") || file.getName().endsWith(".jar"))
-            .map(file -> List.of(file, file.length(), file.lastModified()))
-            .toList());
+        code().map(file -> List.of(file, file.length(), file.lastModified())).toList());
+  }
+
+  /** Whether a jar or a class file was written after this process began to load classes. */
+  public boolean isNewerThanThisProcess() {
+    long began = ManagementFactory.getRuntimeMXBean().getStartTime();
+    return code().anyMatch(file -> file.lastModified() > began);
+  }
+
+  private Stream<File> code() {
+    return entries.stream()
+        .flatMap(entry -> filesUnder(entry.toFile()))
+        .filter(file -> file.getName().endsWith(".class") || file.getName().endsWith(".jar"));
   }
 
   /** Of what the entries hold, and not of when they were built. */

@@ -13,6 +13,7 @@ public final class Retelling {
   private final Trace trace;
   private final StringBuilder report = new StringBuilder();
   private int step;
+  private boolean anyTaken;
   private int divergedAt;
   private String divergence;
 
@@ -36,6 +37,7 @@ public final class Retelling {
   /** The trace's next step is about to be taken. */
   public void begin(Trace.Entry entry) {
     step++;
+    anyTaken = true;
     report.append(divergence == null ? entry.text(step) : "");
   }
 
@@ -46,6 +48,9 @@ public final class Retelling {
   }
 
   public Replay held() {
+    if (step > 0 && !anyTaken) {
+      return undecided("no step of the trace is possible any more, so it shows nothing");
+    }
     return end(
         Replay.Outcome.HELD, null, "Every step is as it was, and nothing goes wrong any more.");
   }
@@ -69,7 +74,9 @@ public final class Retelling {
   }
 
   private Replay end(Replay.Outcome outcome, Violation violation, String sentence) {
+    boolean undecided = outcome == Replay.Outcome.UNDECIDED;
     report.append('\n').append(divergence == null ? sentence : divergence);
+    report.append(divergence != null && undecided ? "\n" + sentence : "");
     if (violation != null) {
       report
           .append(divergence == null ? "\n" : "\nGoing on from there leads to a violation.\n")
@@ -80,7 +87,7 @@ public final class Retelling {
           .append(violation.detail());
     }
     return new Replay(
-        divergence == null ? outcome : Replay.Outcome.DIVERGED,
+        divergence == null || undecided ? outcome : Replay.Outcome.DIVERGED,
         divergence == null ? step : divergedAt,
         Optional.ofNullable(violation),
         report.toString().strip());

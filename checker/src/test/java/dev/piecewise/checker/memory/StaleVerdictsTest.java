@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compiles a small project, changes one thing, and sees whether its pass is still believed. */
 class StaleVerdictsTest {
@@ -251,5 +252,23 @@ class StaleVerdictsTest {
       Files.writeString(file, Files.readString(file).replace("sampled", "exhausted"));
     }
     assertThat(isRemembered(build, DECLARED)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new Scanner(java.nio.file.Path.of(\"workload\"))",
+        "new java.util.zip.ZipFile(\"workload\")",
+        "new Random()",
+        "Math.random()"
+      })
+  void codeWithAnyOtherInputIsNeverRemembered(String input) throws Exception {
+    edit("Rare", "Rarer.count = 1;", "try { " + input + "; } catch (Exception e) {}");
+    assertThat(build().fingerprint).isInstanceOf(Fingerprints.Unknowable.class);
+  }
+
+  @Test
+  void aBuildBeforeTheFirstLookAtTheClassesShows() throws Exception {
+    assertThat(new ClassPath(List.of(compile())).isNewerThanThisProcess()).isTrue();
   }
 }

@@ -75,7 +75,8 @@ final class Memory {
       bySuite.computeIfAbsent(entry.suite(), this::fingerprintOf);
     }
     // Classes are loaded as they are needed, so a build during the run may have mixed two versions.
-    if (!ClassPath.ofThisProcess().stamp().equals(classesAtFirst)) {
+    ClassPath classes = ClassPath.ofThisProcess();
+    if (classes.isNewerThanThisProcess() || !classes.stamp().equals(classesAtFirst)) {
       say.accept("Classes were rebuilt during this run, so its verdicts are not remembered.");
       return;
     }
