@@ -89,8 +89,9 @@ final class Budget implements AutoCloseable {
     return new Rerun(check, options.time(Duration.ofNanos(lastNanos - System.nanoTime())), crew);
   }
 
+  /** Gives up on a task that goes on long after this budget is spent. */
   <T> T supervise(Supplier<T> task) {
-    return crew.supervise(task);
+    return crew.supervise(task, () -> {}, this::isSpent);
   }
 
   /** Runs a task on every thread, each with random numbers of its own. */

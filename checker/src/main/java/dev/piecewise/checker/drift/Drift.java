@@ -6,6 +6,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.step.GaveUp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -53,11 +54,10 @@ public final class Drift {
         || !DIAGNOSED.contains(violation.kind())) {
       return new Diagnosis(violation.blames(), ownModel, neighbours);
     }
-    try (var budget = new Budget(options, Objects.requireNonNullElse(options.time(), USUAL_TIME))) {
+    Duration time = Objects.requireNonNullElse(options.time(), USUAL_TIME);
+    try (var budget = new Budget(options, time)) {
       if (violation.kind() == Violation.Kind.REFINEMENT) {
-        ownModel =
-            Optional.of(
-                budget.supervise(() -> new Shortest(check, budget.share(0.1)).explain(result)));
+        ownModel = onOwnModel(result, options, time);
       }
       // A check of models alone has no real code to clear.
       if (!check.surrounding(check.subject()).composition().parts().stream()
@@ -71,6 +71,17 @@ public final class Drift {
     }
     return new Diagnosis(
         neighbours.map(Finding::blames).orElse(violation.blames()), ownModel, neighbours);
+  }
+
+  /** It has threads of its own, so that they can be abandoned while the diagnosis goes on. */
+  private static Optional<Finding> onOwnModel(Result result, Options options, Duration time) {
+    try (var own = new Budget(options, time)) {
+      Budget share = own.share(0.1);
+      return Optional.of(
+          share.supervise(() -> new Shortest(result.check(), share).explain(result)));
+    } catch (GaveUp _) {
+      return Optional.empty();
+    }
   }
 
   private Optional<Finding> onRealCode(Result result, Budget budget) {

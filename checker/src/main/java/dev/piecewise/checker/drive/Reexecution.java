@@ -48,7 +48,9 @@ public final class Reexecution {
   public Result run() {
     try (var crew = new Crew(options)) {
       crew.supervise(
-          () -> search(crew), () -> options.progress().accept(check.name() + ": " + tally));
+          () -> search(crew),
+          () -> options.progress().accept(check.name() + ": " + tally),
+          allowance::isTimeUp);
       if (tally.failure() == null) {
         return held();
       }

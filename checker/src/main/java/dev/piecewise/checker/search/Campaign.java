@@ -147,7 +147,7 @@ final class Campaign {
     } catch (GaveUp gaveUp) {
       if (gaveUp.steps != null) {
         throw gaveUp;
-      } else if (gaveUp.isForWantOfResources()) {
+      } else if (gaveUp.isForWantOfResources() || session.crew.isStopped()) {
         return 0;
       }
       // The search goes on, since another run may show a violation for certain.

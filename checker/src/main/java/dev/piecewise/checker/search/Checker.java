@@ -74,7 +74,8 @@ public final class Checker {
       if (isOnAgenda() && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
-      Verdict verdict = crew.supervise(this::search, this::reportProgress);
+      Verdict verdict =
+          crew.supervise(this::search, this::reportProgress, session.allowance::isTimeUp);
       if (verdict != Verdict.EXHAUSTED) {
         session.requireAllExplained();
       }

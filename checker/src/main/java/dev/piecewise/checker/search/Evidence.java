@@ -13,9 +13,12 @@ import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.world.World;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -24,18 +27,15 @@ import java.util.stream.Stream;
  * @param file null only if there is no run to show
  */
 record Evidence(Violation violation, Path file) {
+  /** However much time is left, the report waits no longer for a shorter trace. */
+  private static final int MOST_SECONDS_WHEN_TIMED = 20;
+
   static Evidence of(Session session, Counterexample found) {
     if (found.violation.kind() == Violation.Kind.UNREACHED) {
       return new Evidence(found.violation, null);
     }
-    Counterexample shown = found;
-    if (found.violation.kind() != Violation.Kind.HANG) {
-      try (var crew = new Crew(session.options)) {
-        shown = crew.supervise(() -> shorten(session, found));
-      } catch (Counterexample hang) {
-        shown = hang;
-      }
-    }
+    Counterexample shown =
+        found.violation.kind() == Violation.Kind.HANG ? found : shortenInTime(session, found);
     return new Evidence(shown.violation, write(session, shown.violation, shown.steps));
   }
 
@@ -51,7 +51,30 @@ record Evidence(Violation violation, Path file) {
     return write(session, doubt, gaveUp.steps);
   }
 
-  private static Counterexample shorten(Session session, Counterexample found) {
+  /** Against the clock, the best that there is when the time is up has to do. */
+  private static Counterexample shortenInTime(Session session, Counterexample found) {
+    Duration time = session.options.time();
+    double endSeconds =
+        time == null
+            ? Double.MAX_VALUE
+            : Math.min(
+                time.toMillis() / 1e3,
+                session.allowance.elapsedSeconds() + MOST_SECONDS_WHEN_TIMED);
+    var best = new AtomicReference<>(found);
+    try (var crew = new Crew(session.options)) {
+      return crew.supervise(
+          () -> shorten(session, found, best::set),
+          () -> {},
+          () -> session.allowance.elapsedSeconds() > endSeconds);
+    } catch (Counterexample hang) {
+      return hang;
+    } catch (GaveUp _) {
+      return best.get();
+    }
+  }
+
+  private static Counterexample shorten(
+      Session session, Counterexample found, Consumer<Counterexample> onConfirmed) {
     // The audit comes first, since a handler that is not deterministic explains any other symptom.
     Counterexample confirmed = confirm(session, found);
     if (confirmed == null) {
@@ -66,6 +89,7 @@ record Evidence(Violation violation, Path file) {
                   + " predicates too."),
           found.steps);
     }
+    onConfirmed.accept(confirmed);
     return Objects.requireNonNullElse(
         confirm(session, new Shrinker(session, confirmed).shrink()), confirmed);
   }

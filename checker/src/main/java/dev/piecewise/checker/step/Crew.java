@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -53,11 +54,16 @@ public final class Crew implements AutoCloseable {
    * @throws Counterexample if a handler hangs
    */
   public <T> T supervise(Supplier<T> task) {
-    return supervise(task, () -> {});
+    return supervise(task, () -> {}, () -> false);
   }
 
-  /** The same, and this thread also reports on the task about once a second. */
-  public <T> T supervise(Supplier<T> task, Runnable report) {
+  /**
+   * The same, and this thread also reports on the task about once a second.
+   *
+   * @param timeUp from when this holds, the task has as long to end as one handler may take
+   * @throws GaveUp if it does not. Closing the crew then stops it at its next handler
+   */
+  public <T> T supervise(Supplier<T> task, Runnable report, BooleanSupplier timeUp) {
     Future<T> future =
         pool.submit(
             () -> {
@@ -68,11 +74,15 @@ public final class Crew implements AutoCloseable {
               }
             });
     var ticks = new IdentityHashMap<Handler, Integer>();
+    long lateTicks = 0;
     for (long waits = 1; ; waits++) {
       try {
         return future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         tick(ticks);
+        if (timeUp.getAsBoolean() && lateTicks++ * TICK_MILLIS > options.patience().toMillis()) {
+          throw new GaveUp(Worker.ABANDONED);
+        }
         if (waits % TICKS_FOR_EACH_REPORT == 0) {
           report.run();
         }
@@ -153,7 +163,7 @@ public final class Crew implements AutoCloseable {
   @Override
   public void close() {
     stopped = true;
-    workers.forEach(Worker::endTurn); // A handler that hangs would keep its turn for ever.
+    workers.forEach(Worker::abandon);
     pool.shutdownNow();
   }
 }

@@ -6,6 +6,8 @@ import java.util.function.Function;
 
 /** A thread that runs users' handlers, and shows its {@link Crew} which one. */
 public final class Worker extends Thread {
+  static final String ABANDONED = "was still at work long after its time, and was abandoned";
+
   private static final long STACK_BYTES = 8 << 20;
 
   final AtomicReference<Handler> running = new AtomicReference<>();
@@ -16,10 +18,17 @@ public final class Worker extends Thread {
   /** Null unless cores are shared, and this thread has had one. */
   volatile Turns.Turn turn;
 
+  private volatile boolean abandoned;
+
   Worker(Runnable task) {
     super(null, task, "piecewise-search", STACK_BYTES);
     // A handler that never returns cannot be stopped, and must not keep the JVM alive.
     setDaemon(true);
+  }
+
+  void abandon() {
+    abandoned = true;
+    endTurn(); // A handler that hangs would keep its turn for ever.
   }
 
   void endTurn() {
@@ -40,6 +49,9 @@ public final class Worker extends Thread {
   /** Shows the watchdog a call that begins, or null when it has ended. */
   public static void enter(Handler handler) {
     if (currentThread() instanceof Worker worker) {
+      if (handler != null && worker.abandoned) {
+        throw new GaveUp(ABANDONED);
+      }
       worker.running.lazySet(handler);
     }
   }

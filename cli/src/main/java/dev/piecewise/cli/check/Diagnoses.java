@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.drift.Diagnosis;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.drift.Finding;
@@ -43,12 +44,17 @@ final class Diagnoses {
     var drift = new Drift(Suite.all());
     long end = System.nanoTime() + time.toNanos();
     for (Result result : failed) {
-      Duration share =
-          Duration.ofNanos(Math.max(0, end - System.nanoTime()) / (failed.size() - byCheck.size()));
+      long left = end - System.nanoTime();
+      if (left <= 0) {
+        say.accept("\nNo time was left to look into " + result.check().name() + ".");
+        continue;
+      }
+      Duration share = Duration.ofNanos(left / (failed.size() - byCheck.size()));
       Options within = options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
       Diagnosis diagnosis = drift.diagnose(result, within);
       Optional<Changes> changes = memory.changesOf(result.check());
-      if (diagnosis.ownModel().isPresent() && changes.filter(Changes::onlyInModel).isPresent()) {
+      if (result.violation().orElseThrow().kind() == Violation.Kind.REFINEMENT
+          && changes.filter(Changes::onlyInModel).isPresent()) {
         diagnosis = diagnosis.blaming(result.check().model().orElseThrow().name());
       }
       String told = result.violation().orElseThrow().detail();
