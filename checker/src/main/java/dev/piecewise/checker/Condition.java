@@ -1,17 +1,16 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.Callback;
+import dev.piecewise.checker.step.StateView;
 import java.util.function.Predicate;
 
 /** A named predicate on states. */
 public record Condition(String name, Predicate<View> predicate) {
   public boolean holds(View view) {
-    try {
-      return predicate.test(view);
-    } catch (CompositionError misuse) {
-      throw misuse;
-    } catch (RuntimeException | AssertionError e) {
-      throw Found.thrown(e, "the predicate \"" + name + "\"", "the check");
-    }
+    var callback = new Callback(() -> "the predicate \"" + name + "\"", () -> "the check");
+    // A library's run is watched as a whole, by its own steps.
+    return view instanceof StateView
+        ? callback.call(() -> predicate.test(view))
+        : callback.unwatched(() -> predicate.test(view));
   }
 }

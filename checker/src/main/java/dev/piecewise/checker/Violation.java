@@ -1,5 +1,6 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.checker.trace.Trace;
 import java.util.List;
 import java.util.Locale;
 
@@ -29,7 +30,11 @@ public record Violation(Kind kind, String promise, String blames, String detail)
   }
 
   public Violation {
-    promise = promise.replaceAll("\\R", " ");
+    // An identity hash, or the address in a lambda's name, would differ in a replay.
+    promise =
+        Trace.oneLine(promise)
+            .replaceAll("(?<=\\$\\$Lambda)/0x\\p{XDigit}+", "")
+            .replaceAll("(?<=[\\w;])@[0-9a-f]{5,8}\\b", "@...");
   }
 
   /** That of a check which never got to some of its goals or marks. */

@@ -139,9 +139,9 @@ final class Execution implements Run {
     try {
       sites.get(move.node).take(move, driver);
       judge();
-    } catch (CompositionError misuse) {
-      throw misuse;
-    } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
+    } catch (CompositionError | OutOfMemoryError notTheLibrarys) {
+      throw notTheLibrarys;
+    } catch (RuntimeException | Error thrown) {
       fail(Found.thrown(thrown, subject.library.name(), subject.library.name()).violation);
     } finally {
       Worker.enter(null);
@@ -243,11 +243,7 @@ final class Execution implements Run {
   @Override
   public void note(Supplier<String> line) {
     if (written) {
-      effects.add("- " + oneLine(line.get()));
+      effects.add("- " + Trace.oneLine(line.get()));
     }
-  }
-
-  static String oneLine(String text) {
-    return text.replace('\n', ' ').replace('\r', ' ');
   }
 }

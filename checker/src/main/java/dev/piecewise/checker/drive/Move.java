@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drive;
 
+import dev.piecewise.checker.trace.Trace;
 import java.util.function.BooleanSupplier;
 
 /** Something that may happen at a node in one execution. */
@@ -73,7 +74,7 @@ final class Move {
             case REQUEST -> "is asked to " + what;
             case CRASH -> "crashes";
           };
-      text = "node " + node + " " + Execution.oneLine(deed);
+      text = "node " + node + " " + Trace.oneLine(deed);
     }
     return text;
   }

@@ -55,6 +55,11 @@ public final class Move {
     return steps;
   }
 
+  /** The step of a running handler, or this move's steps if that is null. */
+  public List<Step> stepsOr(Step running) {
+    return running == null ? steps() : List.of(running);
+  }
+
   void begin(Input first, boolean copy, List<Integer> chosen) {
     input = first;
     duplicate = copy;

@@ -113,10 +113,7 @@ final class BreadthFirst {
     Expander(StateWriter writer) {
       this.writer = writer;
       sink = writer::add;
-      Worker.whereabouts(
-          step ->
-              Lists.concat(
-                  pathTo(state, block), step == null ? successors.move.steps() : List.of(step)));
+      Worker.whereabouts(step -> Lists.concat(pathTo(state, block), successors.move.stepsOr(step)));
     }
 
     void expand(Block source) {

@@ -87,8 +87,13 @@ public final class Checker {
       if (found.violation.kind() != Violation.Kind.UNREACHED) {
         onViolation.run();
       }
-      Evidence evidence = Evidence.of(session, found);
-      return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
+      try {
+        Evidence evidence = Evidence.of(session, found);
+        return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
+      } catch (OutOfMemoryError _) {
+        covered.add(Allowance.OUT_OF_MEMORY);
+        return result(Verdict.INCONCLUSIVE, null, null);
+      }
     } catch (GaveUp last) {
       GaveUp gaveUp = Objects.requireNonNullElse(session.unexplained, last);
       if (gaveUp.isForWantOfResources() && missedByScouts != null) {

@@ -104,7 +104,7 @@ final class EveryStateFinishes {
             () -> {
               session.allowance.takeTurn();
               session.allowance.requireTime();
-              Worker.whereabouts(step -> Lists.plus(path(), step));
+              Worker.whereabouts(step -> Lists.concat(path(), successors.move.stepsOr(step)));
               walk();
               return !session.crew.isStopped();
             });

@@ -2,7 +2,9 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.module.Lists;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.Found;
@@ -36,7 +38,16 @@ record Evidence(Violation violation, Path file) {
     }
     Counterexample shown =
         found.violation.kind() == Violation.Kind.HANG ? found : shortenInTime(session, found);
-    return new Evidence(shown.violation, write(session, shown.violation, shown.steps));
+    // A predicate that the search skipped may hang sooner. Each such run is shorter than the last.
+    while (true) {
+      Counterexample run = shown;
+      try (var crew = new Crew(session.options)) {
+        return new Evidence(
+            run.violation, crew.supervise(() -> write(session, run.violation, run.steps)));
+      } catch (Counterexample hang) {
+        shown = hang;
+      }
+    }
   }
 
   static Path undecided(Session session, GaveUp gaveUp) {
@@ -69,6 +80,9 @@ record Evidence(Violation violation, Path file) {
     } catch (Counterexample hang) {
       return hang;
     } catch (GaveUp _) {
+      if (fillsTheHeap(found)) {
+        throw new OutOfMemoryError();
+      }
       return best.get();
     }
   }
@@ -77,7 +91,13 @@ record Evidence(Violation violation, Path file) {
       Session session, Counterexample found, Consumer<Counterexample> onConfirmed) {
     // The audit comes first, since a handler that is not deterministic explains any other symptom.
     Counterexample confirmed = confirm(session, found);
-    if (confirmed == null) {
+    if (fillsTheHeap(found)) {
+      // Whichever handler runs when a search has filled the heap throws too, but not again.
+      if (confirmed == null) {
+        throw new OutOfMemoryError();
+      }
+      return confirmed;
+    } else if (confirmed == null) {
       return new Counterexample(
           new Violation(
               Violation.Kind.NONDETERMINISM,
@@ -92,6 +112,10 @@ record Evidence(Violation violation, Path file) {
     onConfirmed.accept(confirmed);
     return Objects.requireNonNullElse(
         confirm(session, new Shrinker(session, confirmed).shrink()), confirmed);
+  }
+
+  private static boolean fillsTheHeap(Counterexample found) {
+    return found.violation.promise().endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }
 
   /** Runs the steps under audit, and returns what goes wrong or null. */
@@ -112,10 +136,7 @@ record Evidence(Violation violation, Path file) {
   static void judgeEnd(Session session, World world, String headline) {
     Check check = world.wiring().check;
     try {
-      Stream.of(check.goals(), check.constraints(), check.damageGuards(), check.finishes())
-          .flatMap(List::stream)
-          .filter(condition -> headline.contains("the predicate \"" + condition.name() + "\""))
-          .forEach(condition -> condition.holds(world));
+      namedBetweenSteps(check, headline).forEach(condition -> condition.holds(world));
     } catch (Found thrown) {
       throw new Counterexample(thrown.violation, world.history().steps());
     }
@@ -126,14 +147,42 @@ record Evidence(Violation violation, Path file) {
     }
   }
 
+  /** The predicates in a headline that no step tests, as it does the invariants. */
+  private static Stream<Condition> namedBetweenSteps(Check check, String headline) {
+    return Stream.of(
+            check.goals(),
+            check.constraints(),
+            check.damageGuards(),
+            check.readiness(),
+            check.finishes(),
+            goalsOfStages(check.search()))
+        .flatMap(List::stream)
+        .filter(condition -> isNamedIn(headline, condition));
+  }
+
+  private static boolean isNamedIn(String headline, Condition condition) {
+    return headline.contains("the predicate \"" + condition.name() + "\"");
+  }
+
+  private static List<Condition> goalsOfStages(Search search) {
+    return search instanceof Search.Staged staged
+        ? Lists.plus(goalsOfStages(staged.finder()), staged.goal())
+        : List.of();
+  }
+
   static Path write(Session session, Violation violation, List<Step> steps) {
     var entries = new ArrayList<Trace.Entry>();
-    int safe =
-        violation.kind() == Violation.Kind.HANG ? Math.max(0, steps.size() - 1) : steps.size();
+    boolean lastHangs =
+        violation.kind() == Violation.Kind.HANG
+            && (namedBetweenSteps(session.check, violation.headline()).findAny().isEmpty()
+                || session.check.invariants().stream()
+                    .anyMatch(each -> isNamedIn(violation.headline(), each)));
+    int safe = lastHangs ? Math.max(0, steps.size() - 1) : steps.size();
     World world = null;
     String name = null;
     try {
-      world = session.newWorld(true);
+      // With no step to take, it may be the first state that hangs.
+      world = safe == 0 ? null : session.newWorld(true);
       for (Step step : steps.subList(0, safe)) {
         List<Input> possible = world.possible();
         if (!possible.contains(step.input())) {

@@ -60,7 +60,10 @@ final class Stuck {
     while (!waiting.isEmpty()) {
       Reached reached = waiting.remove();
       State state = State.of(reached.state);
-      Worker.whereabouts(step -> Lists.plus(Lists.concat(path.get(), reached.path()), step));
+      Worker.whereabouts(
+          step ->
+              Lists.concat(
+                  Lists.concat(path.get(), reached.path()), successors.move.stepsOr(step)));
       try {
         if (done.holds(successors.view(state))) {
           if (successors.hasMerged()) {

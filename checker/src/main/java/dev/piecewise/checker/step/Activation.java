@@ -56,7 +56,7 @@ public final class Activation implements ModelContext, Disk, Handler {
     Worker.enter(activation);
     try {
       activation.dispatch();
-    } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError e) {
+    } catch (RuntimeException | Error e) {
       throw Found.thrown(e, activation.handler(), activation.piece());
     } finally {
       Worker.enter(null);

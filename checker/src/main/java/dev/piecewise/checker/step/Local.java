@@ -81,7 +81,7 @@ public final class Local {
         requireUnshared(machine, factory.get(), wiring.nameOf(home.part()));
         home.vetted = true;
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       throw Found.thrown(e, "the factory of " + home.address().face(), wiring.nameOf(home.part()));
     }
     awaitsStart = OVERRIDES_START.get(machine.getClass());
@@ -116,12 +116,10 @@ public final class Local {
 
   public void crash(Wiring wiring, Route home, Input.CrashNode crash, Choices choices) {
     if (home.isShared()) {
-      try {
-        ((SharedModel<Object>) machine).crashed(crash.node(), crash.crash());
-      } catch (RuntimeException | AssertionError e) {
-        throw Found.thrown(
-            e, machine.getClass().getSimpleName() + ".crashed", wiring.nameOf(home.part()));
-      }
+      new Callback(
+              () -> machine.getClass().getSimpleName() + ".crashed",
+              () -> wiring.nameOf(home.part()))
+          .run(() -> ((SharedModel<Object>) machine).crashed(crash.node(), crash.crash()));
       return;
     }
     stop();

@@ -6,7 +6,6 @@ import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.Frozen;
-import dev.piecewise.machine.BrokenPromise;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,15 +32,16 @@ public final class Monitors {
   }
 
   private void observe(Wiring wiring, int index, Event event) {
+    Composition.Watch watch = wiring.watches.get(index);
     try {
-      all.get(index).observe(event);
-    } catch (RuntimeException | AssertionError e) {
-      Composition.Watch watch = wiring.watches.get(index);
-      String piece = wiring.composition.name(watch.scope());
-      Found found = Found.thrown(e, "the monitor \"" + watch.name() + "\"", piece);
-      throw e instanceof BrokenPromise
-          ? new Found(
-              Violation.Kind.MONITOR, found.violation.promise(), piece, found.violation.detail())
+      new Callback(
+              () -> "the monitor \"" + watch.name() + "\"",
+              () -> wiring.composition.name(watch.scope()))
+          .run(() -> all.get(index).observe(event));
+    } catch (Found found) {
+      Violation broken = found.violation;
+      throw broken.kind() == Violation.Kind.ASSERTION
+          ? new Found(Violation.Kind.MONITOR, broken.promise(), broken.blames(), broken.detail())
           : found;
     }
   }

@@ -20,11 +20,8 @@ final class Offers implements Actions {
   static Map<Input.Act, Consumer<ModelContext>> of(
       Spontaneous model, Ref<?> address, String piece) {
     var offers = new Offers(address);
-    try {
-      model.offer(offers);
-    } catch (RuntimeException | AssertionError e) {
-      throw Found.thrown(e, model.getClass().getSimpleName() + ".offer", piece);
-    }
+    new Callback(() -> model.getClass().getSimpleName() + ".offer", () -> piece)
+        .run(() -> model.offer(offers));
     return offers.steps;
   }
 

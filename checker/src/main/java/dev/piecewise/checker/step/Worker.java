@@ -56,6 +56,10 @@ public final class Worker extends Thread {
     }
   }
 
+  static boolean isInCall() {
+    return currentThread() instanceof Worker worker && worker.running.get() != null;
+  }
+
   /** Says how to get a trace if this thread hangs. */
   public static void whereabouts(Function<Step, List<Step>> steps) {
     if (currentThread() instanceof Worker worker) {

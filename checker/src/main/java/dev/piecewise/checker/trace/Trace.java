@@ -5,6 +5,7 @@ import dev.piecewise.checker.step.Input;
 import dev.piecewise.checker.step.Reaction;
 import dev.piecewise.checker.step.Step;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,9 +22,22 @@ import java.util.stream.Collectors;
  */
 public record Trace(String check, String suite, String headline, List<Entry> entries) {
   private static final Pattern BREAK = Pattern.compile("\\R");
+  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
   static final String INDENT = "      ";
   static final String CHOICES = "choices ";
   static final String CUT = "cut short, with effects done: ";
+
+  /** Text that comes back from a file as it went in. */
+  public static String oneLine(Object thing) {
+    return encodable(BREAK.matcher(thing.toString()).replaceAll(" "));
+  }
+
+  /** UTF-8 has no bytes for half a surrogate pair. */
+  static String encodable(String text) {
+    return HALF_A_PAIR
+        .matcher(text)
+        .replaceAll(half -> "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0)));
+  }
 
   /** One step, and what its handler did. */
   public record Entry(String input, List<Integer> choices, int cut, List<String> effects) {
@@ -40,7 +54,7 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
           oneLine(step.input()),
           step.choices(),
           step.cut(),
-          effects.stream().map(Entry::oneLine).toList());
+          effects.stream().map(Trace::oneLine).toList());
     }
 
     /** What to call an input, given all that were possible. Different ones may print alike. */
@@ -82,10 +96,6 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
 
     public Entry named(String name) {
       return new Entry(name, choices, cut, effects);
-    }
-
-    private static String oneLine(Object thing) {
-      return BREAK.matcher(thing.toString()).replaceAll(" ");
     }
 
     public String text(int number) {

@@ -39,7 +39,7 @@ public final class TraceFile {
     for (int index = 0; index < trace.entries().size(); index++) {
       text.append(trace.entries().get(index).text(index + 1));
     }
-    String body = text.append('\n').toString();
+    String body = Trace.encodable(text.append('\n').toString());
     String checksum = checksumOf(body);
     try {
       Path file =

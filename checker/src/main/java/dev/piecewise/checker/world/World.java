@@ -72,6 +72,11 @@ public final class World extends StateView {
   private Explanation explanation;
   private History history = History.EMPTY;
   private Reaction reaction;
+
+  /** The input of a step that is under way and not yet in the history, and its choices. */
+  private Input taking;
+
+  private Choices choosing;
   private int dyingNode = NO_NODE;
   private int stepsPerTest = 1;
 
@@ -129,7 +134,9 @@ public final class World extends StateView {
   }
 
   private List<Step> stepsEndingIn(Step step) {
-    return (step == null ? history : history.then(step)).steps();
+    Step last =
+        step == null && taking != null ? new Step(taking, choosing.made(), Step.WHOLE) : step;
+    return (last == null ? history : history.then(last)).steps();
   }
 
   /** Saves time in a search that can afford to overlook a violation which soon passes. */
@@ -301,6 +308,8 @@ public final class World extends StateView {
     if (input.cost() != null) {
       spent[input.cost().ordinal()]++;
     }
+    choosing = choices;
+    taking = input;
     try {
       switch (input) {
         case Input.Lose _ -> inFlight.consume(message);
@@ -309,6 +318,7 @@ public final class World extends StateView {
       }
       int made = reaction == null ? Step.WHOLE : cutAt(cut);
       history = history.then(new Step(input, choices.made(), made));
+      taking = null;
       if (reaction != null) {
         emit(made);
       }
