@@ -95,7 +95,7 @@ final class DuplicateIdChecks {
         view ->
             States.client(view).asked() == 0
                 && MEMBERS.stream().allMatch(node -> isTrusted(view, node)),
-        Search.deep(Bounds.standard().timers(0), 10_000, 300),
+        Search.deep(Bounds.standard().timers(4), 10_000, 300),
         1);
   }
 
