@@ -12,7 +12,7 @@ import java.util.Optional;
 public record Finding(Kind kind, String text, String blames, Optional<Path> trace) {
   /** What there is to learn. */
   public enum Kind {
-    /** A promise also breaks with real neighbours in the place of the check's models. */
+    /** The same promise breaks with real neighbours in the place of the check's models. */
     CONFIRMED,
     /** Real neighbours did all that the models did, but the promise cannot be tested on them. */
     FOLLOWED,
@@ -34,7 +34,7 @@ public record Finding(Kind kind, String text, String blames, Optional<Path> trac
 
   /** A run in which the model breaks its own assertion does not, however well it is followed. */
   boolean clears(String model) {
-    return (kind == Kind.CONFIRMED || kind == Kind.FOLLOWED) && !blames.equals(model);
+    return (trace.isPresent() || kind == Kind.FOLLOWED) && !blames.equals(model);
   }
 
   Finding adding(String line) {

@@ -106,15 +106,23 @@ final class PuttingBack {
         check.surrounding(check.subject()).composition().parts().stream()
             .anyMatch(part -> part.model() && part.name().equals(original.blames()));
     String blames = (blamedAModel ? run.violation : original).blames();
+    boolean same = Steering.isSame(run.violation, original);
     String text =
-        "confirmed on real code, in %d steps%s, with %s:\n  %s%s"
+        "%s on real code, in %d steps%s, with %s:\n  %s%s"
             .formatted(
+                same
+                    ? "confirmed"
+                    : "not confirmed, but another promise, perhaps unrelated, breaks",
                 run.steps.size(),
                 steered ? "" : " that a new search found",
                 String.join(", and ", replacements),
                 run.violation.headline(),
                 caveat);
-    return new Finding(Finding.Kind.CONFIRMED, text, blames, Optional.of(rerun.write(run)));
+    return new Finding(
+        same ? Finding.Kind.CONFIRMED : Finding.Kind.UNDECIDED,
+        text,
+        blames,
+        Optional.of(rerun.write(run)));
   }
 
   private Finding followed() {

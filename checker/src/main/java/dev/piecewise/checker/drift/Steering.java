@@ -199,17 +199,18 @@ final class Steering {
   }
 
   /**
-   * Without the check's own model, any broken promise shows that the fault was not the model's.
-   * Beneath it only the same one counts, as the check's faults may be more than is survived there.
+   * Without the check's own model, any broken promise is reason not to blame that model. Beneath it
+   * only the same one counts, as the check's faults may be more than is survived there.
    */
   private boolean counts(Violation found) {
-    boolean same =
-        found.kind() == violation.kind()
-            && (found.kind() == Violation.Kind.REFINEMENT
-                || found.promise().equals(violation.promise()));
-    return same
+    return isSame(found, violation)
         || (change.direct()
             && found.kind() != Violation.Kind.COMPOSITION
             && !found.blames().equals("the check"));
+  }
+
+  static boolean isSame(Violation one, Violation other) {
+    return one.kind() == other.kind()
+        && (one.kind() == Violation.Kind.REFINEMENT || one.promise().equals(other.promise()));
   }
 }

@@ -3,11 +3,13 @@ package dev.piecewise.checker.memory;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.module.Part;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,8 +20,10 @@ import java.util.stream.Stream;
  * @param classes by their full names, each with its nested classes
  * @param onlyInModel whether all of them are used by the model that the check refines, and by no
  *     other machine
+ * @param unchangedModels the neighbours' models that use none of them, if real machines use them
+ *     all
  */
-public record Changes(List<String> classes, boolean onlyInModel) {
+public record Changes(List<String> classes, boolean onlyInModel, Set<String> unchangedModels) {
   private static final int MOST_SHOWN = 6;
 
   /** Empty if nothing has, so that the search has merely gone further this time. */
@@ -36,14 +40,37 @@ public record Changes(List<String> classes, boolean onlyInModel) {
     ofModel.removeAll(code.usedBy(machinesOf(check.surrounding(check.subject()))));
     return changed.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Changes(changed, ofModel.containsAll(changed)));
+        : Optional.of(
+            new Changes(
+                changed, ofModel.containsAll(changed), unchangedModels(changed, check, code)));
+  }
+
+  /** A class that no machine uses may be the one that sets a model up. */
+  private static Set<String> unchangedModels(List<String> changed, Check check, Fingerprints code) {
+    List<Part> parts = check.surrounding(check.subject()).composition().parts();
+    if (!code.usedBy(machinesOf(parts.stream().filter(part -> !part.model())))
+        .containsAll(changed)) {
+      return Set.of();
+    }
+    return parts.stream()
+        .filter(Part::model)
+        .map(Part::name)
+        .distinct()
+        .filter(
+            name ->
+                Collections.disjoint(
+                    changed,
+                    code.usedBy(
+                        machinesOf(parts.stream().filter(part -> part.name().equals(name))))))
+        .collect(Collectors.toSet());
   }
 
   private static List<Class<?>> machinesOf(Piece piece) {
-    return piece.composition().parts().stream()
-        .flatMap(Part::machines)
-        .<Class<?>>map(Object::getClass)
-        .toList();
+    return machinesOf(piece.composition().parts().stream());
+  }
+
+  private static List<Class<?>> machinesOf(Stream<Part> parts) {
+    return parts.flatMap(Part::machines).<Class<?>>map(Object::getClass).toList();
   }
 
   /** One line for people. */

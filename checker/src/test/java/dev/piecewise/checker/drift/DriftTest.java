@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A client asks a server, which asks a store. Only the store knows the answer: "yes". */
@@ -200,5 +202,30 @@ class DriftTest {
             .within(Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"))));
     List<Slack> report = Slack.of(List.of(check), OPTIONS.time(Duration.ofSeconds(3)));
     assertThat(report.getFirst().unseen()).singleElement().asString().startsWith("sends \"no\"");
+  }
+
+  @Test
+  void anotherBrokenPromiseConfirmsNothing() {
+    Check check = against(SERVER_MODEL, client("yes", PANICS));
+    Piece broken =
+        Toy.real("server", SERVER, Map.of("ask", (_, _) -> Require.that(false, "it is up")));
+    Suite suite = () -> List.of(check, Check.named("server").of(broken).refines(SERVER_MODEL));
+    Diagnosis diagnosis = diagnose(check, List.of(suite), Drift.USUAL_TIME);
+    assertThat(neighbours(diagnosis, Finding.Kind.UNDECIDED, "client").text())
+        .contains("another promise", "it is up");
+  }
+
+  @Test
+  void aModelIsNotBlamedIfOnlyRealCodeHasChanged() {
+    var loose = new Finding(Finding.Kind.TOO_LOOSE, "", "server model", Optional.empty());
+    var diagnosis = new Diagnosis("server model", Optional.empty(), Optional.of(loose));
+    neighbours(
+        diagnosis.withUnchanged(Set.of("server model"), "client"),
+        Finding.Kind.UNDECIDED,
+        "client");
+    neighbours(
+        diagnosis.withUnchanged(Set.of("store model"), "client"),
+        Finding.Kind.TOO_LOOSE,
+        "server model");
   }
 }

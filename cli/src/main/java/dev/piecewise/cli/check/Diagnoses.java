@@ -53,6 +53,11 @@ final class Diagnoses {
       Options within = options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
       Diagnosis diagnosis = drift.diagnose(result, within);
       Optional<Changes> changes = memory.changesOf(result.check());
+      if (changes.isPresent()) {
+        diagnosis =
+            diagnosis.withUnchanged(
+                changes.get().unchangedModels(), result.violation().orElseThrow().blames());
+      }
       if (result.violation().orElseThrow().kind() == Violation.Kind.REFINEMENT
           && changes.filter(Changes::onlyInModel).isPresent()) {
         diagnosis = diagnosis.blaming(result.check().model().orElseThrow().name());

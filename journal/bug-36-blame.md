@@ -1,0 +1,15 @@
+# B36: real bugs were blamed on models, and unchanged code could "confirm" a failure
+
+**How it showed.** `draft-is-announced` and `receipts-die-with-the-reign` change only placement's real classes, and were blamed on the table model and the shard model. And with real tables put back,
+unchanged code breaks "members run replicas", which counted as confirming any failure of `placement.anything.short-of-nodes`.
+
+**Cause.** A failure to steer real code along a trace moved the blame to the model, whatever had changed. Any broken promise on real code counted as confirmation.
+
+**Fix.** If the check has passed here, real machines use every class that has changed since, and the model uses none, the finding is `undecided` and the blame stays with the code.
+Only the same promise confirms. Another one is `undecided`, with its trace.
+
+**Tests.** `DriftTest.anotherBrokenPromiseConfirmsNothing` and `aModelIsNotBlamedIfOnlyRealCodeHasChanged`.
+
+**Cost.** Fewer failures are called confirmed. A model that was always too loose is not blamed when new code is the first to show it.
+
+**Left.** Without an earlier pass, a failure to steer still blames the model. `RealTable` still builds its log model without spares, so a diagnosis of that placement check may report the unrelated promise.
