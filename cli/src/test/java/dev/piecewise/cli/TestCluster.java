@@ -6,8 +6,10 @@ import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.cli.cluster.ClusterFolder;
 import dev.piecewise.cli.cluster.LocalCluster;
+import dev.piecewise.cli.cluster.Operators;
 import dev.piecewise.cli.cluster.Ports;
 import dev.piecewise.cli.cluster.Status;
+import dev.piecewise.runtime.net.Secret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -64,6 +66,15 @@ public final class TestCluster implements AutoCloseable {
     return new Client(cluster.config().node(node).client().resolve(), PATIENCE);
   }
 
+  /** A connection that may change the cluster. */
+  public Client connectAsOperator(int node) throws IOException {
+    return Operators.connect(cluster.config().node(node).client(), secret(), PATIENCE);
+  }
+
+  public Secret secret() {
+    return cluster.folder().secretFile().read();
+  }
+
   public Cluster forClients() {
     return cluster.survey().forClients();
   }
@@ -95,7 +106,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void killAll() {
-    uninterrupted(() -> cluster.kill(cluster.ids()));
+    uninterrupted(() -> cluster.kill(everyNode()));
+  }
+
+  /** With those that were added later, unless the folder has been deleted. */
+  private List<Integer> everyNode() {
+    try {
+      return LocalCluster.in(cluster.folder()).ids();
+    } catch (Exit _) {
+      return cluster.ids();
+    }
   }
 
   public void pause(int node) {
@@ -128,7 +148,15 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     killAll();
+    assertThat(ProcessHandle.current().children())
+        .as("the nodes that still run")
+        .noneMatch(this::usesTheFolder);
     assertThat(logs()).doesNotContain(" ERROR ", "Exception in thread");
+  }
+
+  private boolean usesTheFolder(ProcessHandle process) {
+    return Arrays.asList(process.info().arguments().orElse(new String[0]))
+        .contains(cluster.folder().path().resolve("cluster.json").toString());
   }
 
   /** What {@code status} says, and every node's log, for the message of a failure. */
@@ -138,7 +166,7 @@ public final class TestCluster implements AutoCloseable {
 
   private String logs() {
     var logs = new StringBuilder();
-    for (int node : cluster.ids()) {
+    for (int node : everyNode()) {
       Path log = cluster.folder().log(node);
       if (Files.exists(log)) {
         uninterrupted(() -> logs.append(log).append(":\n").append(Files.readString(log)));

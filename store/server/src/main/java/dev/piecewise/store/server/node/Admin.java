@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
 
 /**
  * Answers {@code PIECEWISE CONFIG}, {@code NODE}, {@code CHART} and {@code CHANGE}, in JSON. The
- * first three only look. Their work is done on a thread of its own, since reading {@code /proc}
- * would block an event loop.
+ * first three only look, and the front door lets only an operator ask for anything else. Their work
+ * is done on a thread of its own, since reading {@code /proc} would block an event loop.
  */
 final class Admin implements AutoCloseable {
   private static final int MOST_WAITING = 64;
@@ -139,6 +139,7 @@ final class Admin implements AutoCloseable {
         node.isDiskHung(),
         host.chart().epoch(),
         host.awaited(),
+        node.heard(),
         Usage.now(),
         List.copyOf(replicas.values()),
         directory,
@@ -179,7 +180,12 @@ final class Admin implements AutoCloseable {
     if (log.trusted()) {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
-    return log.members().voters().isEmpty() ? State.NO_LOG : State.RESTARTED;
+    if (log.refilling()) {
+      return State.NO_LOG;
+    } else if (log.belowFloor()) {
+      return State.OLD_LOG;
+    }
+    return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;
   }
 
   @Override

@@ -4,11 +4,14 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.Host;
@@ -28,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -71,7 +75,9 @@ public final class StoreNode implements AutoCloseable {
       throw new StartRefused("This cluster's name says that it is founded with keys: load them.");
     }
     requireEmpty(folder);
-    try (var founder = new StoreNode(config, id, folder, settings -> settings)) {
+    var failed = new CompletableFuture<Void>();
+    try (var founder =
+        new StoreNode(config, id, folder, it -> it.onFailure(failed::completeExceptionally))) {
       Chart chart = config.foundingChart();
       founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
       for (Group group : chart.groups()) {
@@ -86,6 +92,16 @@ public final class StoreNode implements AutoCloseable {
                   : Replication.foundingRows(group.members()));
         }
       }
+      CompletableFuture.anyOf(failed, founder.node.syncPrepared()).join();
+    } catch (CompletionException failure) {
+      Throwable fault = DiskFault.behind(failure).orElseThrow(() -> failure);
+      throw new StartRefused(
+          "Cannot found a node in "
+              + folder
+              + ": "
+              + fault.getMessage()
+              + ". Erase the folder before you try again.",
+          failure);
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
@@ -109,7 +125,7 @@ public final class StoreNode implements AutoCloseable {
    * fails. A {@link Keeper} knows what to do then.
    */
   public static StoreNode start(
-      ClusterConfig config, int id, Path folder, Consumer<Throwable> onFailure) {
+      ClusterConfig config, int id, Path folder, Secret secret, Consumer<Throwable> onFailure) {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
     }
@@ -120,9 +136,9 @@ public final class StoreNode implements AutoCloseable {
             config,
             id,
             folder,
-            it -> recording.applyTo(it, config, id, folder).onFailure(onFailure));
+            it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));
     try {
-      started.serve();
+      started.serve(new OperatorToken(secret));
       return started;
     } catch (StartRefused refusal) {
       started.close();
@@ -130,7 +146,7 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  private void serve() {
+  private void serve(OperatorToken token) {
     node.start(wiring.machines());
     // Its replicas catch up meanwhile.
     Rehearsal.holdIfDue(folder);
@@ -138,7 +154,11 @@ public final class StoreNode implements AutoCloseable {
     admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
-            address.resolve(), config.tuning().allowFlush(), config.retention(), admin::answer);
+            address.resolve(),
+            config.tuning().allowFlush(),
+            config.retention(),
+            token::matches,
+            admin::answer);
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {
@@ -181,7 +201,16 @@ public final class StoreNode implements AutoCloseable {
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
         .details(Bootstrap.noncesIn(folder))
-        .local(Set.of(Log.REPLICA, Log.CLIENT, Table.REPLICA, Table.CLIENT, Store.COORDINATOR))
+        .local(
+            Set.of(
+                Log.REPLICA,
+                Log.CLIENT,
+                Log.OWNER,
+                Table.REPLICA,
+                Table.CLIENT,
+                Tenancy.TENANT,
+                Tenancy.LANDLORD,
+                Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(wiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
