@@ -2,6 +2,7 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
@@ -18,6 +19,7 @@ import dev.piecewise.checker.world.History;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 
@@ -72,7 +74,11 @@ public final class Checker {
       if (isOnAgenda() && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
-      Verdict verdict = crew.supervise(this::search, this::reportProgress);
+      Verdict verdict =
+          crew.supervise(this::search, this::reportProgress, session.allowance::isTimeUp);
+      if (verdict != Verdict.EXHAUSTED) {
+        session.requireAllExplained();
+      }
       List<String> missing = session.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
@@ -81,9 +87,15 @@ public final class Checker {
       if (found.violation.kind() != Violation.Kind.UNREACHED) {
         onViolation.run();
       }
-      Evidence evidence = Evidence.of(session, found);
-      return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
-    } catch (GaveUp gaveUp) {
+      try {
+        Evidence evidence = Evidence.of(session, found);
+        return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
+      } catch (OutOfMemoryError _) {
+        covered.add(Allowance.OUT_OF_MEMORY);
+        return result(Verdict.INCONCLUSIVE, null, null);
+      }
+    } catch (GaveUp last) {
+      GaveUp gaveUp = Objects.requireNonNullElse(session.unexplained, last);
       if (gaveUp.isForWantOfResources() && missedByScouts != null) {
         return unfinished(gaveUp.getMessage());
       }
@@ -112,6 +124,10 @@ public final class Checker {
     if (last.samples()) {
       sample();
       return Verdict.SAMPLED;
+    } else if (check.isPrompt()) {
+      throw new CompositionError(
+          "The check %s must finish promptly, which only a deep search tests. Give it one.",
+          check.name());
     }
     List<History> starts = List.of(History.EMPTY);
     if (last instanceof Search.Staged staged) {
@@ -175,9 +191,7 @@ public final class Checker {
     if (staged != null) {
       covered.add("from " + startsUsed + " states where " + staged.goal().name());
     }
-    long cutShort = session.cutShort.sum();
-    caveat = cutShort == 0 ? "" : "; " + cutShort + " ended early, as " + session.whyCutShort;
-    covered.add(sampled() + " within " + check.describe(deep.bounds()) + caveat);
+    covered.add(sampled() + " within " + check.describe(deep.bounds()));
   }
 
   /** Whether a search for new starts merely found none, so that the old ones will have to do. */
