@@ -40,6 +40,9 @@ public sealed interface Call extends Parsed {
 
   record Watch(List<Bytes> keys) implements Call {}
 
+  /** A WATCH that is too large to be read. The next EXEC must not run without it. */
+  record RefusedWatch(Reply.Problem problem) implements Call {}
+
   enum Control implements Call {
     MULTI,
     EXEC,

@@ -86,8 +86,17 @@ public final class CommandTable {
     try {
       return signature.parser().apply(in);
     } catch (Misuse misuse) {
-      return misuse.call();
+      return misuse.call() instanceof Call.Refused(Reply.Problem problem)
+          ? refuse(words.getFirst(), problem)
+          : misuse.call();
     }
+  }
+
+  /** What takes the place of a command that is refused. */
+  public static Call refuse(Bytes name, Reply.Problem problem) {
+    return Arguments.text(name).equalsIgnoreCase("watch")
+        ? new Call.RefusedWatch(problem)
+        : new Call.Refused(problem);
   }
 
   private void add(

@@ -116,6 +116,10 @@ public final class Connection implements Machine<Object> {
           watches
               .watch(keys)
               .ifPresentOrElse(next -> job = next, () -> outbox.add(Watches.TOO_MANY));
+      case Call.RefusedWatch(Reply.Problem problem) -> {
+        watches.refused(problem);
+        outbox.add(problem);
+      }
       case Call.Control control -> outbox.add(controlOutsideMulti(control));
       case Call.Local(Reply reply) -> outbox.add(reply);
       case Call.Failing(Reply.Problem problem) -> outbox.add(problem);

@@ -34,6 +34,7 @@ final class Multi {
       case Call.Watch _ -> Problems.WATCH_IN_MULTI;
       case Call.Concurrent _, Call.Keyspace _ -> doom(Problems.NOT_IN_MULTI);
       case Call.Refused(Reply.Problem problem) -> doom(problem);
+      case Call.RefusedWatch(Reply.Problem problem) -> doom(problem);
     };
   }
 

@@ -25,7 +25,8 @@ final class Watches {
   /** Keys whose WATCH has not succeeded. A pipelined EXEC must not run without their protection. */
   private final TreeSet<Bytes> unread = new TreeSet<>();
 
-  private boolean overflowed;
+  /** Why a WATCH was refused for its size, or null if none was. */
+  private Reply.Problem refusal;
 
   /** The job for a WATCH, or empty if it would watch too many keys. */
   Optional<Job> watch(List<Bytes> keys) {
@@ -33,17 +34,21 @@ final class Watches {
     List<Bytes> fresh = keys.stream().filter(key -> !versions.containsKey(key)).distinct().toList();
     long added = fresh.stream().filter(key -> !unread.contains(key)).count();
     if (versions.size() + unread.size() + added > Limits.TRANSACTION_KEYS) {
-      overflowed = true;
+      refused(TOO_MANY);
       return Optional.empty();
     }
     unread.addAll(fresh);
     return Optional.of(new Reading(this, fresh));
   }
 
+  void refused(Reply.Problem why) {
+    refusal = why;
+  }
+
   /** What EXEC must answer without running, because a WATCH failed. */
   Optional<Reply> failure() {
-    if (overflowed) {
-      return Optional.of(Problems.aborted(TOO_MANY));
+    if (refusal != null) {
+      return Optional.of(Problems.aborted(refusal));
     }
     return unread.isEmpty() ? Optional.empty() : Optional.of(Problems.TRY_AGAIN);
   }
@@ -58,7 +63,7 @@ final class Watches {
   void clear() {
     versions.clear();
     unread.clear();
-    overflowed = false;
+    refusal = null;
   }
 
   private record Reading(Watches watches, List<Bytes> keys) implements Job {

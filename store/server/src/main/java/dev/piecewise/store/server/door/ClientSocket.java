@@ -106,8 +106,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
             add(parsed, RequestReader.weight(words));
           }
         }
-        case Request.Oversized(String reason) ->
-            add(new Call.Refused(Reply.error(reason)), PROBLEM_BYTES);
+        case Request.Oversized(Bytes name, String reason) ->
+            add(CommandTable.refuse(name, Reply.error(reason)), PROBLEM_BYTES);
         case Request.Malformed(String reason) ->
             add(new Parsed.Goodbye(Reply.error("Protocol error: " + reason)), PROBLEM_BYTES);
       }

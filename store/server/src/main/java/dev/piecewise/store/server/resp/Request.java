@@ -8,8 +8,12 @@ public sealed interface Request {
   /** A command's name and its arguments. */
   record Words(List<Bytes> words) implements Request {}
 
-  /** A request that was read to its end but not kept. The next one can still be read. */
-  record Oversized(String reason) implements Request {}
+  /**
+   * A request that was read to its end but not kept. The next one can still be read.
+   *
+   * @param name its first word, or empty if that was itself too long
+   */
+  record Oversized(Bytes name, String reason) implements Request {}
 
   /** Bytes that are not the protocol. Nothing after them can be trusted. */
   record Malformed(String reason) implements Request {}

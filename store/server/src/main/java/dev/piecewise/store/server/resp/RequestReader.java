@@ -102,7 +102,7 @@ public final class RequestReader {
       return new Request.Malformed("invalid multibulk length");
     }
     wordsLeft = Math.max(count, 0);
-    oversized = count > MAX_WORDS ? "request has more than " + MAX_WORDS + " arguments" : null;
+    oversized = null;
     return null;
   }
 
@@ -115,7 +115,9 @@ public final class RequestReader {
     if (length < 0) {
       return new Request.Malformed("invalid bulk length");
     }
-    if (oversized == null && length > MAX_WORD_BYTES) {
+    if (oversized == null && words.size() == 1 && wordsLeft >= MAX_WORDS) {
+      oversized = "request has more than " + MAX_WORDS + " arguments";
+    } else if (oversized == null && length > MAX_WORD_BYTES) {
       oversized = "argument is longer than 1 MiB";
     } else if (oversized == null && length > MAX_REQUEST_BYTES - requestBytes) {
       oversized = "request is larger than 8 MiB";
@@ -161,7 +163,7 @@ public final class RequestReader {
     Request request =
         oversized == null
             ? new Request.Words(List.copyOf(words))
-            : new Request.Oversized(oversized);
+            : new Request.Oversized(words.isEmpty() ? Bytes.EMPTY : words.getFirst(), oversized);
     words = new ArrayList<>();
     requestBytes = 0;
     return request;

@@ -62,8 +62,10 @@ class CommandTableTest {
   @Test
   void aKeyOrAnIdMayHaveAKibibyte() {
     for (String form : List.of("GET %", "WATCH %", "TXN % DEL k", "TXN t DEL %", "TXN.STATUS %")) {
-      assertThat(parse(form.replace("%", "k".repeat(1_024)))).isNotInstanceOf(Call.Refused.class);
-      assertThat(parse(form.replace("%", "k".repeat(1_025)))).isInstanceOf(Call.Refused.class);
+      Class<?> refused = form.startsWith("WATCH") ? Call.RefusedWatch.class : Call.Refused.class;
+      assertThat(parse(form.replace("%", "k".repeat(1_024))))
+          .isNotInstanceOfAny(Call.Refused.class, Call.RefusedWatch.class);
+      assertThat(parse(form.replace("%", "k".repeat(1_025)))).isInstanceOf(refused);
     }
   }
 

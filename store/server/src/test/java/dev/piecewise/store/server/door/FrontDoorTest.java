@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.door.Doorstep.Client;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -169,6 +170,22 @@ class FrontDoorTest {
         .containsExactly("$1", "x", null);
     assertThat(doorstep.connect().send("INCR a\r\n").lines(2))
         .containsExactly("-ERR max number of clients reached", null);
+  }
+
+  @Test
+  void execDoesNotRunWithoutAWatchThatWasTooLargeToRead() throws IOException {
+    String watch = bulk("watch") + bulk("a");
+    for (String refused :
+        List.of(
+            "*3\r\n" + watch + bulk("k".repeat(1_025)),
+            "*3\r\n" + watch + bulk(LARGEST + "k"),
+            "*12\r\n" + watch + bulk(LARGEST).repeat(10),
+            "*70002\r\n" + watch + bulk("k").repeat(70_000))) {
+      client.send(refused + "MULTI\r\nINCR a\r\nEXEC\r\nEXISTS a\r\nMULTI\r\nEXEC\r\n");
+      assertThat(client.lines(7))
+          .map(line -> line.split(" ", -1)[0])
+          .containsExactly("-ERR", "+OK", "+QUEUED", "-EXECABORT", ":0", "+OK", "*0");
+    }
   }
 
   private static Thread flood(Client sender, String bytes) {
