@@ -10,7 +10,7 @@ import java.util.List;
 
 /** One client's requests from when they are read until they are answered, and what they weigh. */
 final class Backlog {
-  /** Reading pauses at any of these limits, so one read may overshoot it. */
+  /** Parsing pauses at any of these limits, so one read may overshoot it. */
   private static final int MAX_REQUESTS = 2_048;
 
   private static final int MAX_REFUSALS = 16_384;

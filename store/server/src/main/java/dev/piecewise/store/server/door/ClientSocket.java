@@ -46,6 +46,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
 
+  /** After so much of what was kept, the other clients of this thread get a turn. */
+  private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
+
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
 
@@ -68,10 +71,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final Backlog backlog = new Backlog();
+  private final Unparsed unparsed = new Unparsed();
 
   private final UnansweredLimit limit;
 
   private boolean inputEnded;
+  private boolean saidGoodbye;
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
@@ -91,12 +96,43 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     this.writer = new ReplyWriter(session);
   }
 
+  /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    if (unparsed.isEmpty() && mayParse()) {
+      parse(in);
+    } else if (!saidGoodbye) {
+      unparsed.add(in);
+      reportMemory();
+    }
+    channel.config().setAutoRead(wantsInput());
+  }
+
+  private boolean mayParse() {
+    return !saidGoodbye && !resting && !backlog.isFull();
+  }
+
+  private boolean wantsInput() {
+    return !inputEnded && unparsed.isEmpty() && mayParse();
+  }
+
+  private void parseWhatWasKept() {
+    for (int bytes = 0; !unparsed.isEmpty() && mayParse() && channel.isActive(); ) {
+      if (bytes >= PARSED_IN_A_TURN_BYTES) {
+        restFor(0);
+        return;
+      }
+      ByteBuf chunk = unparsed.take();
+      bytes += chunk.readableBytes();
+      parse(chunk);
+    }
+  }
+
+  private void parse(ByteBuf in) {
     // A client that does not read is held back by its connection, and not given more to read.
     int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
     int refusals = 0;
-    for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
+    for (Request request; !saidGoodbye && (request = reader.next(in)) != null; ) {
       switch (request) {
         case Request.Words(List<Bytes> words) -> {
           Parsed parsed = shared.commands().parse(words);
@@ -115,8 +151,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (refusals > 0) {
       limit.exceeded();
       restFor(BUDGET.get().spend(refusals));
-    } else if (backlog.isFull()) {
-      channel.config().setAutoRead(false);
     }
   }
 
@@ -149,8 +183,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void add(Parsed request, long bytes) {
     backlog.add(request, bytes);
-
-    inputEnded = request instanceof Parsed.Goodbye;
+    saidGoodbye = request instanceof Parsed.Goodbye;
   }
 
   private void deliver(List<Line.Output> outputs) {
@@ -190,6 +223,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Does whatever the latest change allows. */
   private void proceed() {
+    parseWhatWasKept();
     List<Call> calls = backlog.takeCalls();
     if (!calls.isEmpty()) {
       connection.accept(new Line.Calls(calls));
@@ -198,7 +232,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       owesRoom = false;
       connection.accept(new Line.Room());
     }
-    channel.config().setAutoRead(!inputEnded && !resting && !backlog.isFull());
+    channel.config().setAutoRead(wantsInput());
     reportMemory();
     if (!answeringItself && channel.isWritable()) {
       takeOwnTurn();
@@ -216,7 +250,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
               .thenCompose(shared.admin())
               .handle(ClientSocket::adminReply)
               .thenAcceptAsync(this::answerItself, channel.eventLoop());
-    } else if (inputEnded && backlog.isEmpty()) {
+    } else if ((saidGoodbye || (inputEnded && unparsed.isEmpty())) && backlog.isEmpty()) {
       answeringItself = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
@@ -262,7 +296,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void reportMemory() {
-    long held = reader.heldBytes() + backlog.heldBytes() + unsentBytes;
+    long held = unparsed.heldBytes() + reader.heldBytes() + backlog.heldBytes() + unsentBytes;
     long rounded = held - held % MEMORY_STEP_BYTES;
     if (rounded != reportedBytes) {
       reportedBytes = rounded;

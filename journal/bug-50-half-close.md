@@ -1,0 +1,13 @@
+# B50: a client that half-closed was read past every limit
+
+**How it showed.** Four clients left 40 MiB of two-byte commands in the kernel's buffers and shut down their sending side. The node froze, and then
+ran out of heap.
+
+**Cause.** The socket held back by not reading. After a half-close Netty reads to the end whatever it is told, and all of that was parsed.
+
+**Fix.** The limit is now on parsing. What is read while the backlog is full stays as raw bytes in `Unparsed`, counts against the clients' memory
+at once, and is parsed as room appears, 256 KiB in a turn. The connection ends only when none is left.
+
+**Test.** `ClientSocketTest.whatIsReadAfterAHalfCloseIsParsedOnlyAsThereIsRoom`.
+
+**Cost.** What waits in that way is copied once more.

@@ -1,0 +1,82 @@
+package dev.piecewise.store.server.door;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.connection.Line;
+import dev.piecewise.store.server.resp.Reply;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A socket with no network, no connection and no real time. */
+class ClientSocketTest {
+  private static final int CLIENT_MEMORY = 4 << 20;
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final Clients clients = new Clients(1, CLIENT_MEMORY);
+  private int unanswered;
+
+  @BeforeEach
+  void open() {
+    var commands = new CommandTable(false, Duration.ofHours(1), InstantSource.system());
+    var shared =
+        new ClientSocket.Shared(commands, clients, () -> false, _ -> new CompletableFuture<>());
+    var session = new Session(clients.admit(channel), "test", clients);
+    channel.freezeTime();
+    channel
+        .pipeline()
+        .addLast(new ClientSocket(channel, session, shared, () -> Integer.MAX_VALUE, this::take));
+  }
+
+  @AfterEach
+  void close() {
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void whatIsReadAfterAHalfCloseIsParsedOnlyAsThereIsRoom() {
+    for (int read = 0; read < 100; read++) {
+      receive("x\n".repeat(1_000));
+    }
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    assertThat(clients.census().heldBytes()).isBetween(300_000L, 500_000L);
+
+    int answered = 0;
+    while (unanswered > 0) {
+      assertThat(unanswered).isLessThan(2_048 + 1_000);
+      answered += answerAll();
+    }
+    assertThat(answered).isEqualTo(100_000);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void take(Line.Input input) {
+    if (input instanceof Line.Calls(List<Call> calls)) {
+      unanswered += calls.size();
+    }
+  }
+
+  private void receive(String bytes) {
+    channel.writeInbound(Unpooled.copiedBuffer(bytes, US_ASCII));
+  }
+
+  private int answerAll() {
+    int count = unanswered;
+    unanswered = 0;
+    List<Line.Output> replies = Collections.nCopies(count, new Line.Replied(Reply.OK));
+    channel.pipeline().fireUserEventTriggered(new ClientSocket.Delivery(replies));
+    channel.runPendingTasks();
+    return count;
+  }
+}
