@@ -10,17 +10,37 @@ import java.util.Optional;
  * transaction commits, though the connection knows nothing of it.
  */
 public sealed interface SessionRequest extends Reply.Deferred {
-  record Hello(Optional<Integer> protocol, Optional<String> name) implements SessionRequest {}
+  record Hello(Optional<Integer> protocol, Optional<String> name) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return name.stream().toList();
+    }
+  }
 
-  record Set(Label label, String text) implements SessionRequest {}
+  record Set(Label label, String text) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return List.of(text);
+    }
+  }
 
   /** No sections means all of them. */
-  record Info(List<String> sections) implements SessionRequest {}
+  record Info(List<String> sections) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return sections;
+    }
+  }
 
   enum Ask implements SessionRequest {
     ID,
     NAME,
-    DESCRIPTION
+    DESCRIPTION;
+
+    @Override
+    public List<String> words() {
+      return List.of();
+    }
   }
 
   /** What a client may say about itself. */

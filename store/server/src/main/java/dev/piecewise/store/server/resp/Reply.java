@@ -33,7 +33,10 @@ public sealed interface Reply {
   }
 
   /** Stands for a reply that is worked out only when its turn comes to be written. */
-  non-sealed interface Deferred extends Reply {}
+  non-sealed interface Deferred extends Reply {
+    /** The client's words that it keeps until then. */
+    List<String> words();
+  }
 
   /** An error of the general kind. */
   static Problem error(String text) {
@@ -59,7 +62,8 @@ public sealed interface Reply {
       case Bulk(Bytes bytes) -> framing + bytes.length();
       case Problem(String text) -> framing + text.length();
       case Array(List<Reply> items) -> framing + items.stream().mapToLong(Reply::weight).sum();
-      case Deferred _ -> 32 * framing;
+      case Deferred deferred ->
+          32 * framing + deferred.words().stream().mapToLong(it -> 3 * framing + it.length()).sum();
       default -> framing;
     };
   }

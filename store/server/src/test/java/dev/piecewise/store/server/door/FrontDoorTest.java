@@ -6,6 +6,7 @@ import dev.piecewise.store.server.door.Doorstep.Client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -185,6 +186,21 @@ class FrontDoorTest {
       assertThat(client.lines(7))
           .map(line -> line.split(" ", -1)[0])
           .containsExactly("-ERR", "+OK", "+QUEUED", "-EXECABORT", ":0", "+OK", "*0");
+    }
+  }
+
+  @Test
+  void multiCountsTheWordsThatSessionCommandsKeep() throws IOException {
+    String name = " " + "n".repeat(128);
+    for (String command :
+        List.of(
+            "INFO" + name.repeat(32),
+            "CLIENT SETNAME " + "n".repeat(1_024),
+            "HELLO 2 SETNAME " + "n".repeat(1_024))) {
+      int count = 9 * MEBIBYTE / command.length();
+      client.send("MULTI\r\n" + (command + "\r\n").repeat(count) + "DISCARD\r\n");
+      assertThat(Set.copyOf(client.lines(count + 2)))
+          .containsOnly("+OK", "+QUEUED", "-ERR transaction is larger than 8 MiB");
     }
   }
 
