@@ -1,11 +1,14 @@
 package dev.piecewise.store.server.door;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.piecewise.machine.Bytes;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * How a node treats its clients.
@@ -22,12 +25,41 @@ public record DoorSettings(
     int maxClients,
     long clientMemoryBytes) {
 
-  /** With Redis's limit of 10,000 clients, who may fill a quarter of the heap. */
+  private static final int MOST_CLIENTS = 10_000;
+
+  /** For the table's files, the log's segments, the peers, and clients that are being refused. */
+  private static final long RESERVED_DESCRIPTORS = 4_096;
+
+  /** With Redis's limit of 10,000 clients if they fit, who may fill a quarter of the heap. */
   public DoorSettings(
       InetSocketAddress address,
       boolean allowFlush,
       Duration retention,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin) {
-    this(address, allowFlush, retention, admin, 10_000, Runtime.getRuntime().maxMemory() / 4);
+    this(
+        address,
+        allowFlush,
+        retention,
+        admin,
+        clientsThatFit(),
+        Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */
+  private static int clientsThatFit() {
+    if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix)) {
+      return MOST_CLIENTS;
+    }
+    long descriptors = unix.getMaxFileDescriptorCount();
+    long fit = Math.max(descriptors - RESERVED_DESCRIPTORS, descriptors / 4);
+    if (descriptors <= 0 || fit >= MOST_CLIENTS) {
+      return MOST_CLIENTS;
+    }
+    LoggerFactory.getLogger(DoorSettings.class)
+        .warn(
+            "Taking at most {} clients, since this process may open only {} files",
+            fit,
+            descriptors);
+    return (int) fit;
   }
 }
