@@ -39,6 +39,9 @@ final class ConcurrentCalls {
     /** Null until it has its answer. */
     Reply reply;
 
+    /** Whether its answer was once too large to wait for earlier replies. */
+    boolean large;
+
     Pending(long tag, Call call) {
       this.tag = tag;
       this.call = call;
@@ -80,6 +83,10 @@ final class ConcurrentCalls {
     return next - first;
   }
 
+  long heldBytes() {
+    return heldBytes;
+  }
+
   Request addTransaction(Call.Concurrent call) {
     return new Request(add(call), call.command());
   }
@@ -93,7 +100,8 @@ final class ConcurrentCalls {
   Request nextRead() {
     while (openReads < readWindow && !candidates.isEmpty()) {
       // While replies pile up, only the read that they are waiting for would be kept.
-      if (heldBytes >= settings.replyBytes() && candidates.first() != first) {
+      if (candidates.first() != first
+          && (heldBytes >= settings.replyBytes() || byTag.get(candidates.first()).large)) {
         return null;
       }
       Pending read = byTag.get(candidates.removeFirst());
@@ -131,7 +139,10 @@ final class ConcurrentCalls {
     asked.sharers = List.of();
     openReads--;
     for (Pending read : sharers) {
-      if (!outbox.hasRoom() || (heldBytes >= settings.replyBytes() && read.tag != first)) {
+      Reply reply = replyTo((Call.Data) read.call, answer);
+      long weight = Reply.weight(reply);
+      read.large = heldBytes + weight > settings.replyBytes() && read.tag != first;
+      if (!outbox.hasRoom() || read.large) {
         context.mark(outbox.hasRoom() ? "dropped an early answer" : "dropped an answer for room");
         candidates.add(read.tag);
         return;
@@ -140,8 +151,6 @@ final class ConcurrentCalls {
         context.mark("shared an answer");
       }
       candidates.remove(read.tag);
-      Reply reply = replyTo((Call.Data) read.call, answer);
-      long weight = Reply.weight(reply);
       int widest = Math.min(readWindow + 1, settings.concurrentReads());
       readWindow = Math.clamp(settings.replyBytes() / weight, 1, widest);
       heldBytes += weight;

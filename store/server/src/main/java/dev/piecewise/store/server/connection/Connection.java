@@ -55,6 +55,11 @@ public final class Connection implements Machine<Object> {
     this.concurrent = new ConcurrentCalls(settings, outbox);
   }
 
+  /** The weight of the replies that wait here for earlier ones. */
+  public long heldBytes() {
+    return concurrent.heldBytes();
+  }
+
   @Override
   public void receive(Object message, Context context) {
     switch (message) {

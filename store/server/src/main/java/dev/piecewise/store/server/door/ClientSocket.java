@@ -41,7 +41,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
 
   /** Memory is reported in steps of this size, so ordinary traffic takes no shared lock. */
-  private static final long MEMORY_STEP_BYTES = 16 << 10;
+  static final long MEMORY_STEP_BYTES = 16 << 10;
 
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
@@ -62,6 +62,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<Line.Output> outputs) {}
 
+  /** The weight of the replies that wait in the connection, as an event in the pipeline. */
+  record HeldReplies(long bytes) {}
+
   private static final ThreadLocal<RefusalBudget> BUDGET =
       ThreadLocal.withInitial(RefusalBudget::new);
 
@@ -80,6 +83,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+  private long heldReplyBytes;
   private long unsentBytes;
   private long reportedBytes;
 
@@ -206,6 +210,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Delivery(List<Line.Output> outputs)) {
       deliver(outputs);
+    } else if (event instanceof HeldReplies(long bytes)) {
+      heldReplyBytes = bytes;
+      reportMemory();
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
@@ -296,7 +303,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void reportMemory() {
-    long held = unparsed.heldBytes() + reader.heldBytes() + backlog.heldBytes() + unsentBytes;
+    long held =
+        unparsed.heldBytes()
+            + reader.heldBytes()
+            + backlog.heldBytes()
+            + heldReplyBytes
+            + unsentBytes;
     long rounded = held - held % MEMORY_STEP_BYTES;
     if (rounded != reportedBytes) {
       reportedBytes = rounded;

@@ -104,7 +104,9 @@ public final class FrontDoor implements AutoCloseable {
     Ref<Line.Input> connection =
         node.attach(
             coordinator,
-            _ -> new Connection(socket, coordinator, ConnectionSettings.STANDARD),
+            _ ->
+                new MeteredConnection(
+                    new Connection(socket, coordinator, ConnectionSettings.STANDARD), client),
             Line.CONNECTION,
             Store.CLIENT);
     client

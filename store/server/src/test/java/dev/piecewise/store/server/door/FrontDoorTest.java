@@ -204,6 +204,14 @@ class FrontDoorTest {
     }
   }
 
+  @Test
+  void repliesThatWaitForAnEarlierOneAreBoundedAndCounted() throws Exception {
+    client.send(set("a", LARGEST) + set("b", "v".repeat(MEBIBYTE / 2))).lines(2);
+    doorstep.connect().send("GET stuck\r\nMGET a a a a a a a\r\nGET b\r\n");
+    await(() -> client.info("mem_clients_normal") >= MEBIBYTE / 2);
+    assertThat(client.info("mem_clients_normal")).isLessThan(MEBIBYTE);
+  }
+
   private static Thread flood(Client sender, String bytes) {
     return Thread.startVirtualThread(
         () -> {
