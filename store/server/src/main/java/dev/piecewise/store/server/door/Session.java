@@ -17,6 +17,11 @@ final class Session implements ReplyWriter.Dialogue {
 
   private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
 
+  /** Stock clients read these fields of CLIENT INFO as numbers, and fail if one is missing. */
+  private static final String UNKEPT_FIELDS =
+      "age=0 idle=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0"
+          + " tot-mem=0";
+
   private final long id;
   private final String address;
   private final Clients clients;
@@ -72,11 +77,12 @@ final class Session implements ReplyWriter.Dialogue {
 
   private Reply description() {
     return new Reply.Text(
-        "id=%d addr=%s name=%s db=0 user=default resp=%d lib-name=%s lib-ver=%s\n"
+        "id=%d addr=%s name=%s db=0 %s user=default resp=%d lib-name=%s lib-ver=%s\n"
             .formatted(
                 id,
                 address,
                 label(Label.NAME),
+                UNKEPT_FIELDS,
                 protocol,
                 label(Label.LIBRARY_NAME),
                 label(Label.LIBRARY_VERSION)));

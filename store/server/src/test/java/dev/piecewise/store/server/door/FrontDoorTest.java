@@ -212,6 +212,15 @@ class FrontDoorTest {
     assertThat(client.info("mem_clients_normal")).isLessThan(MEBIBYTE);
   }
 
+  @Test
+  void clientInfoHasEveryFieldThatRedisPyReadsAsANumber() throws IOException {
+    String description = client.send("CLIENT INFO\r\n").lines(2).getLast();
+    String fields = "id age idle db sub psub multi qbuf qbuf-free obl argv-mem oll omem tot-mem";
+    for (String field : fields.split(" ", -1)) {
+      assertThat(" " + description).containsPattern(" " + field + "=-?\\d+ ");
+    }
+  }
+
   private static Thread flood(Client sender, String bytes) {
     return Thread.startVirtualThread(
         () -> {
