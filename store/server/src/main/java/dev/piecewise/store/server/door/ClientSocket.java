@@ -34,8 +34,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's socket: bytes in, calls to its connection, replies back, bytes out. It stops reading
- * while too much is unanswered, and holds up the connection while too much is unread. Everything
- * here runs on the channel's event loop.
+ * while too much is unanswered, and holds up the connection while too much is unread. A client that
+ * reads nothing may be waiting for its own write to end, so that one is read all the same.
+ * Everything here runs on the channel's event loop.
  */
 final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
@@ -48,6 +49,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** After so much of what was kept, the other clients of this thread get a turn. */
   private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
+
+  /** How long a client may neither read nor be read before it is closed. */
+  private static final int DEADLOCK_SECONDS = 30;
 
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
@@ -87,6 +91,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private long unsentBytes;
   private long reportedBytes;
 
+  private boolean watchingForStall;
+  private boolean tookReplies;
+
+  /** For how long replies have waited, and the client has taken none. */
+  private int stalledSeconds;
+
   ClientSocket(
       Channel channel,
       Session session,
@@ -117,7 +127,32 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean wantsInput() {
-    return !inputEnded && unparsed.isEmpty() && mayParse();
+    boolean readsAhead = stalledSeconds > 0 && hasRoomToReadAhead();
+    return !inputEnded && (readsAhead || (unparsed.isEmpty() && mayParse()));
+  }
+
+  private boolean hasRoomToReadAhead() {
+    return unparsed.heldBytes() < shared.clients().readAheadBytes();
+  }
+
+  private void watchForStall() {
+    if (!watchingForStall && unsentBytes > 0 && channel.isActive()) {
+      watchingForStall = true;
+      tookReplies = false;
+      var _ = channel.eventLoop().schedule(this::noteStall, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  private void noteStall() {
+    watchingForStall = false;
+    stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
+    if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
+      LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
+      var _ = channel.close();
+    } else {
+      channel.config().setAutoRead(wantsInput());
+      watchForStall();
+    }
   }
 
   private void parseWhatWasKept() {
@@ -291,10 +326,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ChannelFuture written = channel.writeAndFlush(out);
     if (!written.isSuccess()) {
       unsentBytes += bytes;
+      watchForStall();
       written
           .addListener(
               _ -> {
                 unsentBytes -= bytes;
+                tookReplies = true;
+                stalledSeconds = 0;
                 reportMemory();
               })
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

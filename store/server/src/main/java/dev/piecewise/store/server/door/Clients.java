@@ -77,6 +77,11 @@ final class Clients {
     }
   }
 
+  /** The most that one client may send ahead of what is parsed. */
+  long readAheadBytes() {
+    return budgetBytes / 2;
+  }
+
   synchronized List<Channel> all() {
     return List.copyOf(holdings.keySet());
   }

@@ -8,13 +8,18 @@ import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Line;
 import dev.piecewise.store.server.resp.Reply;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,40 @@ class ClientSocketTest {
     }
     assertThat(answered).isEqualTo(100_000);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aClientThatOnlySendsIsReadForAWhileAndThenClosed() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object out, ChannelPromise never) {
+                ReferenceCountUtil.release(out);
+              }
+            });
+    receive("PING\n");
+    answerAll();
+    receive("PING\n".repeat(3_000));
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    passSeconds(1);
+    while (channel.config().isAutoRead()) {
+      receive("PING\n".repeat(3_000));
+    }
+    assertThat(clients.census().heldBytes()).isBetween(CLIENT_MEMORY / 2L, (long) CLIENT_MEMORY);
+    passSeconds(28);
+    assertThat(channel.isOpen()).isTrue();
+    passSeconds(1);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void passSeconds(int count) {
+    for (int second = 0; second < count; second++) {
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runScheduledPendingTasks();
+    }
   }
 
   private void take(Line.Input input) {

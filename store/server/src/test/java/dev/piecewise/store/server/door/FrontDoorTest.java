@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.door.Doorstep.Client;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -218,6 +219,20 @@ class FrontDoorTest {
     String fields = "id age idle db sub psub multi qbuf qbuf-free obl argv-mem oll omem tot-mem";
     for (String field : fields.split(" ", -1)) {
       assertThat(" " + description).containsPattern(" " + field + "=-?\\d+ ");
+    }
+  }
+
+  @Test
+  void aPipelineThatIsWrittenWholeBeforeAnyOfItIsReadIsAnswered(@TempDir Path folder)
+      throws Exception {
+    int echoes = 150;
+    try (var roomy = new Doorstep(folder, MAX_CLIENTS, 512L * MEBIBYTE)) {
+      Client writer = roomy.connect();
+      Thread flood = flood(writer, ("*2\r\n" + bulk("ECHO") + bulk(LARGEST)).repeat(echoes));
+      assertThat(flood.join(Duration.ofSeconds(60))).as("the write ends").isTrue();
+      for (int echo = 0; echo < echoes; echo++) {
+        assertThat(writer.lines(2)).containsExactly("$1048576", LARGEST);
+      }
     }
   }
 
