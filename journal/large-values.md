@@ -61,4 +61,4 @@ The second build also has other changes to the runtime and the gate. I did not f
 
 Bystanders still wait. The results share links and threads with everything else, and the gate cannot know their weight beforehand. Coordinators now drop rounds once they hold 64 MiB of results, which bounds their memory but not
 the shards' work. Pacing fetches by the outbox did not visibly help. The cure may be an allowance of bytes in each part.
-The budgets are also per shard, so a node that leads very many can still hold 16 MiB for each.
+The budgets were also per shard, so a node that led very many could hold 16 MiB for each: see [bug-41-node-memory.md](bug-41-node-memory.md).

@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class AdmissionControl {
   private final Settings settings;
   private final Settings.Admission limits;
   private final Routes routes;
+  private final MemoryShare memory;
   private final LatencyTarget target;
   private final ShedClients shed;
   private final AdmissionQueue cluster;
@@ -58,10 +60,14 @@ final class AdmissionControl {
   private int admittedWeight;
   private int waitingWeight;
 
+  /** Of all open requests: those that wait, those that run, and those that stand aside. */
+  private long openBytes;
+
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
 
-  AdmissionControl(Routes routes, Settings settings) {
+  AdmissionControl(Routes routes, Settings settings, MemoryShare memory) {
+    this.memory = memory;
     this.routes = routes;
     this.settings = settings;
     limits = settings.admission();
@@ -83,6 +89,7 @@ final class AdmissionControl {
   boolean isAtRest() {
     return admittedWeight == 0
         && waitingWeight == 0
+        && openBytes == 0
         && cluster.limit.isIdle()
         && reads.limit.isIdle()
         && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
@@ -102,6 +109,13 @@ final class AdmissionControl {
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
     var open = new OpenRequest(request);
+    boolean fits = memory.tryToAdd(open.memoryBytes);
+    openBytes += open.memoryBytes;
+    if (!fits) {
+      refuse(open, "refused: no memory", context);
+      return null;
+    }
+    memory.nowHolds(openBytes);
     AdmissionQueue first = firstQueueOf(open);
     if (first.isEmpty() && hasRoom(first)) {
       return offerToShards(open, context);
@@ -152,6 +166,13 @@ final class AdmissionControl {
       open.permits = null;
       admittedWeight -= open.weight;
     }
+  }
+
+  /** Frees all that a request has, once it has ended. */
+  void finish(OpenRequest open) {
+    release(open);
+    openBytes -= open.memoryBytes;
+    memory.nowHolds(openBytes);
   }
 
   /** A read that waits for its key must not keep out the reads of other keys. */
@@ -334,7 +355,8 @@ final class AdmissionControl {
         });
   }
 
-  private static void refuse(OpenRequest open, String why, Context context) {
+  private void refuse(OpenRequest open, String why, Context context) {
+    finish(open);
     context.mark(why);
     context.send(open.request.client(), new Store.Reply(open.request.tag(), new Answer.TryAgain()));
   }

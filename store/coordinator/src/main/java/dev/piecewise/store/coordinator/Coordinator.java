@@ -6,6 +6,7 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.List;
@@ -29,10 +30,15 @@ public final class Coordinator implements Machine<Object> {
   private boolean ticking;
 
   public Coordinator(ShardMap map, Settings settings) {
+    this(map, settings, MemoryShare.UNLIMITED, MemoryShare.UNLIMITED);
+  }
+
+  /** For one of several on a node, with its share for open requests and for what they have read. */
+  public Coordinator(ShardMap map, Settings settings, MemoryShare requests, MemoryShare results) {
     this.settings = settings;
     this.routes = new Routes(map, settings);
-    this.admission = new AdmissionControl(routes, settings);
-    this.jobs = new Jobs(routes, attempts, admission, settings);
+    this.admission = new AdmissionControl(routes, settings, requests);
+    this.jobs = new Jobs(routes, attempts, admission, settings, results);
   }
 
   /**

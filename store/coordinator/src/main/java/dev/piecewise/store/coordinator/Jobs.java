@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class Jobs {
   private final Routes routes;
   private final Attempts attempts;
   private final AdmissionControl admission;
+  private final MemoryShare results;
 
   /** By the number of the round's attempt. */
   private final Map<Long, Job> running = new LinkedHashMap<>();
@@ -41,7 +43,13 @@ final class Jobs {
   private int parkedWeight;
   private long resultBytes;
 
-  Jobs(Routes routes, Attempts attempts, AdmissionControl admission, Settings settings) {
+  Jobs(
+      Routes routes,
+      Attempts attempts,
+      AdmissionControl admission,
+      Settings settings,
+      MemoryShare results) {
+    this.results = results;
     this.admission = admission;
     this.attempts = attempts;
     this.routes = routes;
@@ -144,10 +152,12 @@ final class Jobs {
     long more = job.round.resultBytes() - job.resultBytes;
     job.resultBytes += more;
     resultBytes += more;
-    if (more > LIGHT_RESULT_BYTES && resultBytes > settings.admission().resultBytes()) {
+    if (more > LIGHT_RESULT_BYTES
+        && (resultBytes > settings.admission().resultBytes() || !results.tryToAdd(more))) {
       context.mark("dropped a round that read too much");
       giveUp(job, endRound(job).mayWrite(), context);
     }
+    results.nowHolds(resultBytes);
   }
 
   private void conclude(Job job, Shard.Reply reply, Context context) {
@@ -333,6 +343,7 @@ final class Jobs {
     running.remove(round.attempt().number());
     job.round = null;
     resultBytes -= job.resultBytes;
+    results.nowHolds(resultBytes);
     job.resultBytes = 0;
     return round;
   }
@@ -351,7 +362,7 @@ final class Jobs {
 
   private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
-    admission.release(job.open);
+    admission.finish(job.open);
     if (!job.answered) {
       reply(job, answer, context);
     }

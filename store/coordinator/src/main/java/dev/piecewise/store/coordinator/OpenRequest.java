@@ -11,10 +11,16 @@ final class OpenRequest {
   private static final int OPS_IN_A_UNIT = 4;
   private static final int BYTES_IN_A_UNIT = 4 << 10;
 
+  /** What a request, and each of its operations, takes beyond its keys and values. */
+  private static final int OVERHEAD_BYTES = 128;
+
   final Store.Request request;
 
   /** The memory that it takes: one unit for a small request, and more for a wide or heavy one. */
   final int weight;
+
+  /** The same in bytes. It counts until the request ends, though its weight may be released. */
+  final long memoryBytes;
 
   /** By the count of the queue in which it waits. */
   int queuedAtTick;
@@ -29,6 +35,7 @@ final class OpenRequest {
       bytes += op.bytes();
     }
     weight = 1 + ops().size() / OPS_IN_A_UNIT + (int) (bytes / BYTES_IN_A_UNIT);
+    memoryBytes = bytes + (1L + ops().size()) * OVERHEAD_BYTES;
   }
 
   boolean isReadOfOneKey() {

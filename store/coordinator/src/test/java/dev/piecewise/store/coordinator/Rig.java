@@ -7,6 +7,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.MemoryPool;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.time.Duration;
@@ -28,6 +29,11 @@ final class Rig implements Context {
 
   Rig(ShardMap map) {
     coordinator = new Coordinator(map, SETTINGS);
+  }
+
+  /** One of several on a node. */
+  Rig(ShardMap map, MemoryPool requests, MemoryPool results) {
+    coordinator = new Coordinator(map, SETTINGS, requests.newShare(), results.newShare());
   }
 
   void ask(Command command) {

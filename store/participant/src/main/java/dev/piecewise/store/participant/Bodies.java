@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class Bodies {
   private final Outbox outbox;
   private final Locks locks;
   private final long memoryBytes;
+  private final MemoryShare memory;
 
   /** No longer than {@link Admission} lets it be. */
   private final Deque<Task> queue = new ArrayDeque<>();
@@ -40,7 +42,17 @@ final class Bodies {
   /** For each body in that fetch, the row that outlines it. */
   private final Map<Bytes, Bytes> outlines = new HashMap<>();
 
-  Bodies(long reign, Workspace workspace, Outbox outbox, Locks locks, Settings.Limits limits) {
+  /** The size of those bodies. */
+  private long awaitedBytes;
+
+  Bodies(
+      long reign,
+      Workspace workspace,
+      Outbox outbox,
+      Locks locks,
+      Settings.Limits limits,
+      MemoryShare memory) {
+    this.memory = memory;
     this.reign = reign;
     this.workspace = workspace;
     this.outbox = outbox;
@@ -51,6 +63,10 @@ final class Bodies {
   /** Returns whether a task belongs in this lane. If so, it comes back from {@link #fetched}. */
   boolean enqueue(Task task) {
     return !largeRowsOf(task).isEmpty() && queue.add(task);
+  }
+
+  long awaitedBytes() {
+    return awaitedBytes;
   }
 
   /** Begins the next fetch. The table is asked only once the results of the last have left. */
@@ -65,11 +81,18 @@ final class Bodies {
     for (long bytes = 0; !queue.isEmpty() && bytes < memoryBytes / FETCHES_IN_MEMORY; ) {
       Task task = queue.removeFirst();
       fetching.add(task);
+      var missing = new ArrayList<Bytes>();
+      long missingBytes = 0;
       for (Bytes row : largeRowsOf(task)) {
         bytes += workspace.cellIn(row).length();
-        if (workspace.cellIn(row).isOutline() && (hasRoom || task instanceof Task.Recovery)) {
-          outlines.put(RowKeys.bodyOf(row), row);
+        if (workspace.cellIn(row).isOutline() && !outlines.containsKey(RowKeys.bodyOf(row))) {
+          missing.add(row);
+          missingBytes += workspace.cellIn(row).length();
         }
+      }
+      if (task instanceof Task.Recovery || (hasRoom && memory.tryToAdd(missingBytes))) {
+        missing.forEach(row -> outlines.put(RowKeys.bodyOf(row), row));
+        awaitedBytes += missingBytes;
       }
     }
     List<Bytes> bodies = outlines.keySet().stream().sorted().toList();
@@ -86,6 +109,7 @@ final class Bodies {
     List<Task> ready = List.copyOf(fetching);
     fetching.clear();
     outlines.clear();
+    awaitedBytes = 0;
     return ready;
   }
 

@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Optional;
 
@@ -17,7 +18,13 @@ final class Desk {
   final Admission admission;
   final Bodies bodies;
 
-  Desk(int shard, Optional<Span> foundedWith, ShardMap map, long reign, Settings settings) {
+  Desk(
+      int shard,
+      Optional<Span> foundedWith,
+      ShardMap map,
+      long reign,
+      Settings settings,
+      MemoryShare memory) {
     this.shard = shard;
     this.reign = reign;
     outbox = new Outbox(reign, settings.limits().batchBytes());
@@ -26,7 +33,7 @@ final class Desk {
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
     locks = new Locks(workspace, settings);
     telling = new Telling(outbox, locks);
-    admission = new Admission(workspace, outbox, settings.limits());
-    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());
+    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits(), memory);
+    admission = new Admission(workspace, outbox, bodies, settings.limits(), memory);
   }
 }

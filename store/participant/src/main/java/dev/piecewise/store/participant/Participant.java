@@ -13,6 +13,7 @@ import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -60,6 +61,7 @@ public final class Participant implements Machine<Object> {
   private final int shard;
   private final Optional<Span> foundedWith;
   private final Settings settings;
+  private final MemoryShare memory;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -77,6 +79,12 @@ public final class Participant implements Machine<Object> {
 
   /** Takes the map with which the cluster was founded, never a later one. */
   public Participant(ShardMap founding, int shard, Settings settings) {
+    this(founding, shard, settings, MemoryShare.UNLIMITED);
+  }
+
+  /** For one of several on a node, with its share of their memory. */
+  public Participant(ShardMap founding, int shard, Settings settings, MemoryShare memory) {
+    this.memory = memory;
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
@@ -168,7 +176,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.Lead(long number) -> {
         changeLeader(context.self().node(), context);
-        reign = new Reign(new Desk(shard, foundedWith, map, number, settings), settings);
+        reign = new Reign(new Desk(shard, foundedWith, map, number, settings, memory), settings);
         reign.begin(context);
       }
       case Table.Follow(int node) ->
@@ -234,6 +242,7 @@ public final class Participant implements Machine<Object> {
     if (reign != null) {
       reign.end(context);
       reign = null;
+      memory.nowHolds(0);
       early.clear();
     }
     leader = node;

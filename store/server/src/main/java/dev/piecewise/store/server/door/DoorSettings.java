@@ -30,19 +30,14 @@ public record DoorSettings(
   /** For the table's files, the log's segments, the peers, and clients that are being refused. */
   private static final long RESERVED_DESCRIPTORS = 4_096;
 
-  /** With Redis's limit of 10,000 clients if they fit, who may fill a quarter of the heap. */
+  /** With Redis's limit of 10,000 clients, if they fit. */
   public DoorSettings(
       InetSocketAddress address,
       boolean allowFlush,
       Duration retention,
-      Function<List<Bytes>, CompletableFuture<Bytes>> admin) {
-    this(
-        address,
-        allowFlush,
-        retention,
-        admin,
-        clientsThatFit(),
-        Runtime.getRuntime().maxMemory() / 4);
+      Function<List<Bytes>, CompletableFuture<Bytes>> admin,
+      long clientMemoryBytes) {
+    this(address, allowFlush, retention, admin, clientsThatFit(), clientMemoryBytes);
   }
 
   /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */

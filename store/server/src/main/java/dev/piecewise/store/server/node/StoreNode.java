@@ -138,7 +138,11 @@ public final class StoreNode implements AutoCloseable {
     admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
-            address.resolve(), config.tuning().allowFlush(), config.retention(), admin::answer);
+            address.resolve(),
+            config.tuning().allowFlush(),
+            config.retention(),
+            admin::answer,
+            wiring.clientMemoryBytes());
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {

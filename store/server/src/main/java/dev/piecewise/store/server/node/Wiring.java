@@ -52,6 +52,7 @@ final class Wiring {
   private final ClusterConfig config;
   private final ShardMap map;
   private final int node;
+  private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
 
   Wiring(ClusterConfig config, int node) {
     this.config = config;
@@ -114,9 +115,18 @@ final class Wiring {
             .placedWith("shard"),
         bind(
                 Participant.INTERFACES,
-                self -> new Participant(map, Integer.parseInt(self.name()), participant))
+                self ->
+                    new Participant(
+                        map, Integer.parseInt(self.name()), participant, memory.shards.newShare()))
             .placedWith("shard"),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
+        bind(
+            Coordinator.INTERFACES,
+            _ ->
+                new Coordinator(
+                    map,
+                    Settings.production(),
+                    memory.requests.newShare(),
+                    memory.results.newShare())),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))
@@ -127,6 +137,10 @@ final class Wiring {
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
                     : new AddressBook(config.nodes().size(), network, onRemoval)));
+  }
+
+  long clientMemoryBytes() {
+    return memory.clientBytes;
   }
 
   private Host.Setting hostSetting() {

@@ -21,7 +21,11 @@ class DescriptorsTest {
   public static void main(String[] arguments) {
     var settings =
         new DoorSettings(
-            new InetSocketAddress(0), false, Duration.ofHours(1), _ -> new CompletableFuture<>());
+            new InetSocketAddress(0),
+            false,
+            Duration.ofHours(1),
+            _ -> new CompletableFuture<>(),
+            0);
     System.out.println("clients: " + settings.maxClients());
   }
 

@@ -1,0 +1,25 @@
+# B41: small requests on large values ran a node out of heap
+
+**How it showed.** Two `TXN`s of 25 KB, each comparing 720 values of 1 MiB, killed a node that led 96 shards. So did one `MULTI` with 1,000 `APPEND`s, on three nodes with 64 shards.
+
+**Cause.** Each leader might hold 64 MiB and more, and nothing added that up for the node. G1 also gave each value of 1 MiB two regions of that size.
+
+## Options
+
+Only the last was built.
+
+1. **Divide a budget by the shards.** With 96 shards each would get less than the 16 MiB that one part may examine, so a limit of `docs/wire.md` would fall. Splits and moves also change the divisor.
+2. **An allowance in each part.** That bounds one transaction, and not many.
+3. **A machine that grants memory by messages.** It adds a hop between threads to each large request, and a neighbour to every check of the participant.
+4. **Pools that the machines of a node share.** `MemoryBudget` divides the heap: a quarter for connections, an eighth for coordinators' requests, an eighth for what those have read, and a quarter for leaders.
+
+**Fix.** A leader asks its `MemoryShare` before it admits a request and before it fetches large values, and says what it holds after every input. Without room it answers as it does
+at its own limits. Large work may fill three quarters of a pool, and a machine that holds next to nothing may always take small work. Regions are now 4 MiB.
+
+**Tests.** The participant's `SharedMemoryTest`, and `NodeMemoryTest` on a real node.
+
+**Cost.** A transaction that examines more than three sixteenths of the heap on one node, 384 MiB by default, is refused with `-TRYAGAIN` each time. A share is state outside
+its machine, like the clock. The checker never sees one refuse; it reaches the same refusals through the machines' own limits.
+
+**Not covered.** A new leader loads what its undecided attempts need whether or not there is room, and a commit's writes are never refused. Both are counted, and keep new large work out. Followers'
+logs and tables have budgets of their own. Large attempts that wait for a shard that is out keep their part of the pool until it is back.

@@ -1,0 +1,55 @@
+package dev.piecewise.store.contracts.store;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bytes that any number of a node's machines draw on, from any threads. Fixed parts would not do:
+ * with many shards or threads, each part would be smaller than one request.
+ *
+ * <p>Large work may fill three quarters of it, so that it cannot keep small work out. A machine
+ * that holds next to nothing may always take on small work.
+ */
+public final class MemoryPool {
+  /** Shares are counted in steps of this size, so ordinary traffic writes nothing shared. */
+  private static final long SMALL_BYTES = 16 << 10;
+
+  private final long limitBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
+
+  public MemoryPool(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** For one machine. It has to say that it holds nothing before it stops. */
+  public MemoryShare newShare() {
+    return new Share();
+  }
+
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
+  private final class Share implements MemoryShare {
+    private long countedBytes;
+
+    @Override
+    public boolean tryToAdd(long bytes) {
+      if (bytes < SMALL_BYTES) {
+        return countedBytes == 0 || heldBytes.get() < limitBytes;
+      }
+      long most = limitBytes / 4 * 3 - bytes;
+      boolean fits = heldBytes.getAndUpdate(held -> held <= most ? held + bytes : held) <= most;
+      countedBytes += fits ? bytes : 0;
+      return fits;
+    }
+
+    @Override
+    public void nowHolds(long bytes) {
+      long rounded = bytes - bytes % SMALL_BYTES;
+      if (rounded != countedBytes) {
+        heldBytes.addAndGet(rounded - countedBytes);
+        countedBytes = rounded;
+      }
+    }
+  }
+}

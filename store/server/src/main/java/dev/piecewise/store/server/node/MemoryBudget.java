@@ -1,0 +1,36 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.store.contracts.store.MemoryPool;
+
+/**
+ * How a node's heap is divided among the work that clients can cause, however many connections,
+ * threads and shards it has. A request is often counted in several parts at once. The rest of the
+ * heap is for the logs, the tables and the collector.
+ */
+final class MemoryBudget {
+  /** The largest request has to fit, however small the heap. */
+  private static final long LEAST_BYTES = 48 << 20;
+
+  /** For the requests and replies of all connections. */
+  final long clientBytes;
+
+  /** For the requests that coordinators have not finished, even if their clients have gone. */
+  final MemoryPool requests;
+
+  /** For what those requests have read so far. */
+  final MemoryPool results;
+
+  /** For what the leaders of shards have taken on, loaded, and not yet written. */
+  final MemoryPool shards;
+
+  MemoryBudget(long heapBytes) {
+    clientBytes = heapBytes / 4;
+    requests = pool(heapBytes / 8);
+    results = pool(heapBytes / 8);
+    shards = pool(heapBytes / 4);
+  }
+
+  private static MemoryPool pool(long bytes) {
+    return new MemoryPool(Math.max(LEAST_BYTES, bytes));
+  }
+}
