@@ -13,13 +13,15 @@ Only the last was built.
 3. **A machine that grants memory by messages.** It adds a hop between threads to each large request, and a neighbour to every check of the participant.
 4. **Pools that the machines of a node share.** `MemoryBudget` divides the heap: a quarter for connections, an eighth for coordinators' requests, an eighth for what those have read, and a quarter for leaders.
 
-**Fix.** A leader asks its `MemoryShare` before it admits a request and before it fetches large values, and says what it holds after every input. Without room it answers as it does
+**Fix.** A leader asks its context for room before it admits a request and before it fetches large values, and says what it holds after every input. Without room it answers as it does
 at its own limits. Large work may fill three quarters of a pool, and a machine that holds next to nothing may always take small work. Regions are now 4 MiB.
 
-**Tests.** The participant's `SharedMemoryTest`, and `NodeMemoryTest` on a real node.
+**Tests.** The participant's `SharedMemoryTest`, `MemoryPoolTest`, and `NodeMemoryTest` on a real node.
 
-**Cost.** A transaction that examines more than three sixteenths of the heap on one node, 384 MiB by default, is refused with `-TRYAGAIN` each time. A share is state outside
-its machine, like the clock. The checker never sees one refuse; it reaches the same refusals through the machines' own limits.
+**Cost.** A transaction that examines more than three sixteenths of the heap on one node, 384 MiB by default, is refused with `-TRYAGAIN` each time. `Context` has two more
+methods. The checker always grants memory, and reaches the same refusals only through the machines' own limits.
+
+**What failed.** At first each machine kept a reference to the pools. `DeterminismTest` refused that, since machines reach the world only through their context.
 
 **Not covered.** A new leader loads what its undecided attempts need whether or not there is room, and a commit's writes are never refused. Both are counted, and keep new large work out. Followers'
 logs and tables have budgets of their own. Large attempts that wait for a shard that is out keep their part of the pool until it is back.

@@ -92,6 +92,18 @@ public interface Context {
    */
   long clockMillis();
 
+  /**
+   * Asks for more of a pool of memory that the machines of a node share. What is granted counts
+   * until the next {@link #nowHolds}. The checker always grants it, so treat a refusal exactly as
+   * you treat a limit of your own, which a check can make small.
+   */
+  default boolean tryToReserve(String pool, long bytes) {
+    return true;
+  }
+
+  /** Says how much of a pool this machine holds in all, whether or not there is room for that. */
+  default void nowHolds(String pool, long bytes) {}
+
   /** Notes that a named branch was taken. A check can demand it, and a cluster counts it. */
   void mark(String name);
 }

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -13,21 +14,23 @@ import java.util.stream.Stream;
  * @param factory is given the new machine's address under its main interface
  * @param faces the main one first; its name and the machine's identify the disk
  * @param family machines with the same family and name share a thread
+ * @param pools the memory that its machines draw on, by name; any other name has no limit
  */
 public record Binding(
     Function<Ref<?>, ? extends Machine<?>> factory,
     List<Interface<?>> faces,
     Storage storage,
-    String family) {
+    String family,
+    Map<String, MemoryPool> pools) {
   /** With no disk, in a family of its own. */
   public static Binding of(
       Function<Ref<?>, ? extends Machine<?>> factory, Interface<?> main, Interface<?>... others) {
     List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
-    return new Binding(factory, faces, Storage.NONE, main.name());
+    return new Binding(factory, faces, Storage.NONE, main.name(), Map.of());
   }
 
   public Binding storing(Storage otherStorage) {
-    return new Binding(factory, faces, otherStorage, family);
+    return new Binding(factory, faces, otherStorage, family, pools);
   }
 
   /**
@@ -35,7 +38,11 @@ public record Binding(
    * stays on its creator's thread instead.
    */
   public Binding placedWith(String otherFamily) {
-    return new Binding(factory, faces, storage, otherFamily);
+    return new Binding(factory, faces, storage, otherFamily, pools);
+  }
+
+  public Binding drawingOn(Map<String, MemoryPool> otherPools) {
+    return new Binding(factory, faces, storage, family, otherPools);
   }
 
   Interface<?> main() {

@@ -27,6 +27,7 @@ final class Cell implements Context {
   private final Services services;
   private final Tap tap;
   private final Map<Object, Reminder> armed = new HashMap<>();
+  private final Map<String, MemoryPool.Share> shares = new HashMap<>();
 
   /** Null until it starts, and after it stops. */
   private Machine<Object> machine;
@@ -40,6 +41,7 @@ final class Cell implements Context {
     this.binding = binding;
     this.lane = lane;
     this.services = services;
+    binding.pools().forEach((name, pool) -> shares.put(name, pool.newShare()));
     tap = services.recorder().map(it -> it.tap(address, binding.faces())).orElse(Tap.NONE);
   }
 
@@ -119,6 +121,7 @@ final class Cell implements Context {
       machine = null;
       armed.values().forEach(lane::disarm);
       armed.clear();
+      shares.values().forEach(share -> share.nowHolds(0));
       services.directory().remove(this);
     }
   }
@@ -222,6 +225,20 @@ final class Cell implements Context {
   @Override
   public long clockMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public boolean tryToReserve(String pool, long bytes) {
+    MemoryPool.Share share = shares.get(pool);
+    return share == null || share.tryToReserve(bytes);
+  }
+
+  @Override
+  public void nowHolds(String pool, long bytes) {
+    MemoryPool.Share share = shares.get(pool);
+    if (share != null) {
+      share.nowHolds(bytes);
+    }
   }
 
   @Override

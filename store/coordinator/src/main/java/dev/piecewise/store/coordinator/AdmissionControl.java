@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +43,6 @@ final class AdmissionControl {
   private final Settings settings;
   private final Settings.Admission limits;
   private final Routes routes;
-  private final MemoryShare memory;
   private final LatencyTarget target;
   private final ShedClients shed;
   private final AdmissionQueue cluster;
@@ -66,8 +64,7 @@ final class AdmissionControl {
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
 
-  AdmissionControl(Routes routes, Settings settings, MemoryShare memory) {
-    this.memory = memory;
+  AdmissionControl(Routes routes, Settings settings) {
     this.routes = routes;
     this.settings = settings;
     limits = settings.admission();
@@ -95,6 +92,10 @@ final class AdmissionControl {
         && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
   }
 
+  long openBytes() {
+    return openBytes;
+  }
+
   /** How long shards are taking to answer, in ticks. */
   int delayTicks() {
     return (int) (target.usualMillis() / settings.tick().toMillis());
@@ -109,13 +110,11 @@ final class AdmissionControl {
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
     var open = new OpenRequest(request);
-    boolean fits = memory.tryToAdd(open.memoryBytes);
     openBytes += open.memoryBytes;
-    if (!fits) {
+    if (!context.tryToReserve(Coordinator.REQUEST_MEMORY, open.memoryBytes)) {
       refuse(open, "refused: no memory", context);
       return null;
     }
-    memory.nowHolds(openBytes);
     AdmissionQueue first = firstQueueOf(open);
     if (first.isEmpty() && hasRoom(first)) {
       return offerToShards(open, context);
@@ -172,7 +171,6 @@ final class AdmissionControl {
   void finish(OpenRequest open) {
     release(open);
     openBytes -= open.memoryBytes;
-    memory.nowHolds(openBytes);
   }
 
   /** A read that waits for its key must not keep out the reads of other keys. */

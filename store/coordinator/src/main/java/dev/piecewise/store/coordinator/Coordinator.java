@@ -6,7 +6,6 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.List;
@@ -22,6 +21,12 @@ public final class Coordinator implements Machine<Object> {
     TICK
   }
 
+  /** The node's pool of memory for open requests. */
+  public static final String REQUEST_MEMORY = "requests";
+
+  /** The node's pool of memory for what their unfinished rounds have read. */
+  public static final String RESULT_MEMORY = "results";
+
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts = new Attempts();
@@ -30,15 +35,10 @@ public final class Coordinator implements Machine<Object> {
   private boolean ticking;
 
   public Coordinator(ShardMap map, Settings settings) {
-    this(map, settings, MemoryShare.UNLIMITED, MemoryShare.UNLIMITED);
-  }
-
-  /** For one of several on a node, with its share for open requests and for what they have read. */
-  public Coordinator(ShardMap map, Settings settings, MemoryShare requests, MemoryShare results) {
     this.settings = settings;
     this.routes = new Routes(map, settings);
-    this.admission = new AdmissionControl(routes, settings, requests);
-    this.jobs = new Jobs(routes, attempts, admission, settings, results);
+    this.admission = new AdmissionControl(routes, settings);
+    this.jobs = new Jobs(routes, attempts, admission, settings);
   }
 
   /**
@@ -132,6 +132,8 @@ public final class Coordinator implements Machine<Object> {
     for (OpenRequest open = admission.next(context); open != null; open = admission.next(context)) {
       jobs.admit(open, context);
     }
+    context.nowHolds(REQUEST_MEMORY, admission.openBytes());
+    context.nowHolds(RESULT_MEMORY, jobs.resultBytes());
     boolean busy = jobs.size() > 0 || admission.needsTicks() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());

@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
@@ -33,7 +32,6 @@ final class Jobs {
   private final Routes routes;
   private final Attempts attempts;
   private final AdmissionControl admission;
-  private final MemoryShare results;
 
   /** By the number of the round's attempt. */
   private final Map<Long, Job> running = new LinkedHashMap<>();
@@ -43,13 +41,7 @@ final class Jobs {
   private int parkedWeight;
   private long resultBytes;
 
-  Jobs(
-      Routes routes,
-      Attempts attempts,
-      AdmissionControl admission,
-      Settings settings,
-      MemoryShare results) {
-    this.results = results;
+  Jobs(Routes routes, Attempts attempts, AdmissionControl admission, Settings settings) {
     this.admission = admission;
     this.attempts = attempts;
     this.routes = routes;
@@ -58,6 +50,10 @@ final class Jobs {
 
   int size() {
     return running.size() + parked.size();
+  }
+
+  long resultBytes() {
+    return resultBytes;
   }
 
   boolean isAtRest() {
@@ -153,11 +149,11 @@ final class Jobs {
     job.resultBytes += more;
     resultBytes += more;
     if (more > LIGHT_RESULT_BYTES
-        && (resultBytes > settings.admission().resultBytes() || !results.tryToAdd(more))) {
+        && (resultBytes > settings.admission().resultBytes()
+            || !context.tryToReserve(Coordinator.RESULT_MEMORY, more))) {
       context.mark("dropped a round that read too much");
       giveUp(job, endRound(job).mayWrite(), context);
     }
-    results.nowHolds(resultBytes);
   }
 
   private void conclude(Job job, Shard.Reply reply, Context context) {
@@ -343,7 +339,6 @@ final class Jobs {
     running.remove(round.attempt().number());
     job.round = null;
     resultBytes -= job.resultBytes;
-    results.nowHolds(resultBytes);
     job.resultBytes = 0;
     return round;
   }

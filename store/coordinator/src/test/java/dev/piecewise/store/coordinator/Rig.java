@@ -7,12 +7,14 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.MemoryPool;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** One coordinator with production settings, whose time passes only when a test says so. */
 final class Rig implements Context {
@@ -24,16 +26,18 @@ final class Rig implements Context {
   final List<Answer> answers = new ArrayList<>();
   final List<Store.Reply> replies = new ArrayList<>();
   final List<Sent> sent = new ArrayList<>();
+
+  /** What it last said that it holds of each pool. */
+  final Map<String, Long> held = new HashMap<>();
+
+  /** Whether its node has room for so much more of a pool. */
+  BiPredicate<String, Long> room = (_, _) -> true;
+
   private Object timer;
   private long nowMillis;
 
   Rig(ShardMap map) {
     coordinator = new Coordinator(map, SETTINGS);
-  }
-
-  /** One of several on a node. */
-  Rig(ShardMap map, MemoryPool requests, MemoryPool results) {
-    coordinator = new Coordinator(map, SETTINGS, requests.newShare(), results.newShare());
   }
 
   void ask(Command command) {
@@ -99,6 +103,16 @@ final class Rig implements Context {
   @Override
   public long clockMillis() {
     return nowMillis;
+  }
+
+  @Override
+  public boolean tryToReserve(String pool, long bytes) {
+    return room.test(pool, bytes);
+  }
+
+  @Override
+  public void nowHolds(String pool, long bytes) {
+    held.put(pool, bytes);
   }
 
   @Override

@@ -9,12 +9,12 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.MemoryPool;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The four coordinators of one node, which have room for six large requests between them. */
@@ -24,10 +24,12 @@ class SharedMemoryTest {
   private static final Bytes LARGE = Bytes.wrap(new byte[1 << 20]);
   private static final ShardMap MAP = ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5)));
 
-  private final MemoryPool requests = new MemoryPool(64 << 20);
-  private final MemoryPool results = new MemoryPool(64 << 20);
-  private final List<Rig> rigs =
-      Stream.generate(() -> new Rig(MAP, requests, results)).limit(4).toList();
+  private final List<Rig> rigs = Stream.generate(() -> new Rig(MAP)).limit(4).toList();
+
+  @BeforeEach
+  void share() {
+    rigs.forEach(rig -> rig.room = (pool, bytes) -> held(pool) + bytes <= 48 << 20);
+  }
 
   @Test
   void largeRequestsCountUntilTheyEndThoughTheirLeaderIsSilent() {
@@ -68,8 +70,12 @@ class SharedMemoryTest {
   private void allEndAndHoldNothing(int count) {
     rigs.forEach(rig -> rig.pass(10_000));
     assertThat(answers()).hasSize(count);
-    assertThat(requests.heldBytes()).isZero();
-    assertThat(results.heldBytes()).isZero();
+    assertThat(held(Coordinator.REQUEST_MEMORY)).isZero();
+    assertThat(held(Coordinator.RESULT_MEMORY)).isZero();
+  }
+
+  private long held(String pool) {
+    return rigs.stream().mapToLong(rig -> rig.held.getOrDefault(pool, 0L)).sum();
   }
 
   private List<Answer> answers() {

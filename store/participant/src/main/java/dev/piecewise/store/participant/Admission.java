@@ -1,28 +1,19 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.store.MemoryShare;
+import dev.piecewise.machine.Context;
 
 /** Counts the work that a leader has taken on, so that it can turn more away at the door. */
 final class Admission {
   private final Workspace workspace;
   private final Outbox outbox;
-  private final Bodies bodies;
   private final Settings.Limits limits;
-  private final MemoryShare memory;
   private int tickets;
   private long ticketBytes;
 
-  Admission(
-      Workspace workspace,
-      Outbox outbox,
-      Bodies bodies,
-      Settings.Limits limits,
-      MemoryShare memory) {
+  Admission(Workspace workspace, Outbox outbox, Settings.Limits limits) {
     this.workspace = workspace;
     this.outbox = outbox;
-    this.bodies = bodies;
     this.limits = limits;
-    this.memory = memory;
   }
 
   boolean hasRoomForNewWork() {
@@ -32,14 +23,12 @@ final class Admission {
   }
 
   /** Whether there is room for a ticket, both in this shard and on its node. */
-  boolean hasRoomFor(Ticket ticket) {
-    return hasRoomForNewWork() && memory.tryToAdd(bytesOf(ticket));
+  boolean hasRoomFor(Ticket ticket, Context context) {
+    return hasRoomForNewWork() && context.tryToReserve(Participant.MEMORY, bytesOf(ticket));
   }
 
-  /** Tells the node what this leader holds, and what it has asked its table for. */
-  void reportMemory() {
-    memory.nowHolds(
-        ticketBytes + outbox.heldBytes() + workspace.heldBytes() + bodies.awaitedBytes());
+  long heldBytes() {
+    return ticketBytes + outbox.heldBytes() + workspace.heldBytes();
   }
 
   /**

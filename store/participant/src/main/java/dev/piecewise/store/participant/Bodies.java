@@ -6,7 +6,6 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Judge;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +30,6 @@ final class Bodies {
   private final Outbox outbox;
   private final Locks locks;
   private final long memoryBytes;
-  private final MemoryShare memory;
 
   /** No longer than {@link Admission} lets it be. */
   private final Deque<Task> queue = new ArrayDeque<>();
@@ -45,14 +43,7 @@ final class Bodies {
   /** The size of those bodies. */
   private long awaitedBytes;
 
-  Bodies(
-      long reign,
-      Workspace workspace,
-      Outbox outbox,
-      Locks locks,
-      Settings.Limits limits,
-      MemoryShare memory) {
-    this.memory = memory;
+  Bodies(long reign, Workspace workspace, Outbox outbox, Locks locks, Settings.Limits limits) {
     this.reign = reign;
     this.workspace = workspace;
     this.outbox = outbox;
@@ -90,7 +81,8 @@ final class Bodies {
           missingBytes += workspace.cellIn(row).length();
         }
       }
-      if (task instanceof Task.Recovery || (hasRoom && memory.tryToAdd(missingBytes))) {
+      if (task instanceof Task.Recovery
+          || (hasRoom && context.tryToReserve(Participant.MEMORY, missingBytes))) {
         missing.forEach(row -> outlines.put(RowKeys.bodyOf(row), row));
         awaitedBytes += missingBytes;
       }

@@ -1,7 +1,6 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Optional;
 
@@ -18,13 +17,7 @@ final class Desk {
   final Admission admission;
   final Bodies bodies;
 
-  Desk(
-      int shard,
-      Optional<Span> foundedWith,
-      ShardMap map,
-      long reign,
-      Settings settings,
-      MemoryShare memory) {
+  Desk(int shard, Optional<Span> foundedWith, ShardMap map, long reign, Settings settings) {
     this.shard = shard;
     this.reign = reign;
     outbox = new Outbox(reign, settings.limits().batchBytes());
@@ -33,7 +26,7 @@ final class Desk {
     keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
     locks = new Locks(workspace, settings);
     telling = new Telling(outbox, locks);
-    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits(), memory);
-    admission = new Admission(workspace, outbox, bodies, settings.limits(), memory);
+    admission = new Admission(workspace, outbox, settings.limits());
+    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());
   }
 }

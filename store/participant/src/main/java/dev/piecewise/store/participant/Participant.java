@@ -13,7 +13,6 @@ import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.contracts.store.MemoryShare;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -43,6 +42,9 @@ public final class Participant implements Machine<Object> {
           ClockPoll.REPLICA,
           Table.CLIENT);
 
+  /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
+  public static final String MEMORY = "shards";
+
   /** The types that a participant puts in its table. */
   public static final List<Class<?>> STORED = List.of(Stored.class);
 
@@ -61,7 +63,6 @@ public final class Participant implements Machine<Object> {
   private final int shard;
   private final Optional<Span> foundedWith;
   private final Settings settings;
-  private final MemoryShare memory;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -79,12 +80,6 @@ public final class Participant implements Machine<Object> {
 
   /** Takes the map with which the cluster was founded, never a later one. */
   public Participant(ShardMap founding, int shard, Settings settings) {
-    this(founding, shard, settings, MemoryShare.UNLIMITED);
-  }
-
-  /** For one of several on a node, with its share of their memory. */
-  public Participant(ShardMap founding, int shard, Settings settings, MemoryShare memory) {
-    this.memory = memory;
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
@@ -176,7 +171,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.Lead(long number) -> {
         changeLeader(context.self().node(), context);
-        reign = new Reign(new Desk(shard, foundedWith, map, number, settings, memory), settings);
+        reign = new Reign(new Desk(shard, foundedWith, map, number, settings), settings);
         reign.begin(context);
       }
       case Table.Follow(int node) ->
@@ -242,7 +237,7 @@ public final class Participant implements Machine<Object> {
     if (reign != null) {
       reign.end(context);
       reign = null;
-      memory.nowHolds(0);
+      context.nowHolds(MEMORY, 0);
       early.clear();
     }
     leader = node;

@@ -281,7 +281,8 @@ final class Reign {
   }
 
   private void admit(Ticket ticket, Context context) {
-    boolean room = desk.admission.hasRoomFor(ticket) && (ticket.isRead() || !splitting.isBehind());
+    boolean room =
+        desk.admission.hasRoomFor(ticket, context) && (ticket.isRead() || !splitting.isBehind());
     if (accepts(ticket.client, RowKeys.slotIn(ticket.rows().getFirst()), room, context)) {
       desk.admission.begin(ticket);
       voting.expect(ticket);
@@ -472,7 +473,7 @@ final class Reign {
     }
     surveys.advance(context);
     desk.bodies.advance(context);
-    desk.admission.reportMemory();
+    context.nowHolds(Participant.MEMORY, desk.admission.heldBytes() + desk.bodies.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       forgetting.keepTime(context);

@@ -7,7 +7,6 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.MemoryPool;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,32 +17,31 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Eight leaders that have 48 MiB for large work between them. */
+/** Eight leaders that share a pool of memory. */
 class SharedMemoryTest {
   private static final int SHARDS = 8;
   private static final Bytes LARGE = Bytes.wrap(new byte[(1 << 20) - 100]);
 
-  private final MemoryPool memory = new MemoryPool(64 << 20);
   private final SimulatedStore store =
-      new SimulatedStore(
-          SHARDS, Map.of(), Settings.production(Duration.ofHours(1)), Pace.STEADY, memory);
+      new SimulatedStore(SHARDS, Map.of(), Settings.production(Duration.ofHours(1)));
 
   @Test
   void leadersLoadNoMoreTogetherThanTheNodeHasRoomFor() {
+    store.simulation.poolBytes = 48 << 20;
     List<Part> appends = onEachShard(15, key -> new Op.Append(key, Bytes.of("x")));
     appends.forEach(part -> part.ops().forEach(op -> store.run(new Op.Set(op.key(), LARGE))));
 
     assertThat(votesOn(appends)).contains(Vote.Refused.BUSY);
     assertThat(store.tables.stream().mapToLong(table -> table.bytesRead).sum())
         .isLessThan(48 << 20);
-    assertThat(memory.heldBytes()).isZero();
+    assertThat(store.simulation.heldBytes).isZero();
     assertThat(votesOn(appends.subList(0, 3))).hasSize(3).allMatch(Vote.Yes.class::isInstance);
-    assertThat(memory.heldBytes()).isZero();
+    assertThat(store.simulation.heldBytes).isZero();
   }
 
   @Test
   void aFullNodeTurnsLargeWritesAwayButNotSmallOnes() {
-    memory.newShare().nowHolds(64 << 20);
+    store.simulation.poolBytes = 1 << 19;
     assertThat(votesOn(onEachShard(1, key -> new Op.Set(key, LARGE)))).isEmpty();
     assertThat(store.otherReplies).filteredOn(Shard.Overloaded.class::isInstance).hasSize(SHARDS);
     assertThat(store.run(new Op.Add(Bytes.of("small"), 1))).isInstanceOf(Vote.Yes.class);
@@ -51,19 +49,19 @@ class SharedMemoryTest {
 
   @Test
   void aLeaderThatIsDeposedGivesBackWhatItHeld() {
-    memory.newShare().nowHolds(40 << 20);
+    store.simulation.poolBytes = 8 << 20;
     List<Part> parts = onEachShard(5, key -> new Op.Set(key, LARGE)).subList(0, 2);
     // The second part has no room, so the first stays undecided.
     store.transact(parts, _ -> {});
     store.simulation.runFor(Duration.ofMillis(20));
-    assertThat(memory.heldBytes()).isGreaterThan(40 << 20);
+    assertThat(store.simulation.heldBytes).isPositive();
 
     for (int shard = 0; shard < parts.size(); shard++) {
       var participant = Shard.at(shard, shard).as(Table.CLIENT);
       store.simulation.contextOf(participant).send(participant, new Table.Follow(Table.NO_LEADER));
     }
     store.simulation.runFor(Duration.ofMillis(20));
-    assertThat(memory.heldBytes()).isEqualTo(40 << 20);
+    assertThat(store.simulation.heldBytes).isZero();
   }
 
   private List<Vote> votesOn(List<Part> parts) {

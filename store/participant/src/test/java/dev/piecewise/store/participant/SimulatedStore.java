@@ -13,7 +13,6 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.MemoryPool;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -48,7 +47,6 @@ final class SimulatedStore implements Machine<Object> {
   private final ShardMap founding;
   private final Settings settings;
   private final Pace pace;
-  private final MemoryPool memory;
   private ShardMap map;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
@@ -67,13 +65,6 @@ final class SimulatedStore implements Machine<Object> {
   }
 
   SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings, Pace pace) {
-    this(shards, cells, settings, pace, new MemoryPool(Long.MAX_VALUE));
-  }
-
-  /** Its shards draw on one pool, as those of one node do. */
-  SimulatedStore(
-      int shards, Map<Bytes, Cell> cells, Settings settings, Pace pace, MemoryPool memory) {
-    this.memory = memory;
     this.pace = pace;
     simulation = new Simulation(pace);
     int follower = Simulation.FIRST_FOLLOWER;
@@ -225,10 +216,7 @@ final class SimulatedStore implements Machine<Object> {
     Ref<?> address = Shard.at(shard, shard);
     tables.add(new SteadyTable(rows, pace, shard));
     simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
-    simulation.add(
-        new Participant(founding, shard, settings, memory.newShare()),
-        address,
-        Participant.INTERFACES);
+    simulation.add(new Participant(founding, shard, settings), address, Participant.INTERFACES);
   }
 
   private Attempt nextAttempt() {

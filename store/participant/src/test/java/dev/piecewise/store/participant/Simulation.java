@@ -39,6 +39,12 @@ final class Simulation {
   /** Between nodes, those to followers included. */
   long remoteMessages;
 
+  /** All machines draw on one pool of this size, as those of one node do. */
+  long poolBytes = Long.MAX_VALUE;
+
+  /** How much of it they hold. */
+  long heldBytes;
+
   Simulation(Pace pace) {
     this.pace = pace;
   }
@@ -83,6 +89,7 @@ final class Simulation {
     private final Machine<Object> machine;
     private final Ref<?> address;
     private final Map<Object, Long> timers = new HashMap<>();
+    private long ownBytes;
 
     Host(Machine<Object> machine, Ref<?> address) {
       this.machine = machine;
@@ -130,6 +137,17 @@ final class Simulation {
     @Override
     public void cancel(Object reminder) {
       timers.remove(reminder);
+    }
+
+    @Override
+    public boolean tryToReserve(String pool, long bytes) {
+      return heldBytes + bytes <= poolBytes;
+    }
+
+    @Override
+    public void nowHolds(String pool, long bytes) {
+      heldBytes += bytes - ownBytes;
+      ownBytes = bytes;
     }
 
     @Override

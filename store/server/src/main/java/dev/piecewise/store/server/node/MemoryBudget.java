@@ -1,6 +1,6 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.store.MemoryPool;
+import dev.piecewise.runtime.MemoryPool;
 
 /**
  * How a node's heap is divided among the work that clients can cause, however many connections,

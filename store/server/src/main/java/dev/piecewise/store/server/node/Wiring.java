@@ -35,6 +35,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -115,18 +116,16 @@ final class Wiring {
             .placedWith("shard"),
         bind(
                 Participant.INTERFACES,
-                self ->
-                    new Participant(
-                        map, Integer.parseInt(self.name()), participant, memory.shards.newShare()))
+                self -> new Participant(map, Integer.parseInt(self.name()), participant))
+            .drawingOn(Map.of(Participant.MEMORY, memory.shards))
             .placedWith("shard"),
-        bind(
-            Coordinator.INTERFACES,
-            _ ->
-                new Coordinator(
-                    map,
-                    Settings.production(),
-                    memory.requests.newShare(),
-                    memory.results.newShare())),
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production()))
+            .drawingOn(
+                Map.of(
+                    Coordinator.REQUEST_MEMORY,
+                    memory.requests,
+                    Coordinator.RESULT_MEMORY,
+                    memory.results)),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))

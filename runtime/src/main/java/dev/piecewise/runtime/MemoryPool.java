@@ -1,16 +1,16 @@
-package dev.piecewise.store.contracts.store;
+package dev.piecewise.runtime;
 
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bytes that any number of a node's machines draw on, from any threads. Fixed parts would not do:
- * with many shards or threads, each part would be smaller than one request.
+ * with many machines, each part would be smaller than one request.
  *
  * <p>Large work may fill three quarters of it, so that it cannot keep small work out. A machine
  * that holds next to nothing may always take on small work.
  */
 public final class MemoryPool {
-  /** Shares are counted in steps of this size, so ordinary traffic writes nothing shared. */
+  /** Shares are counted in steps of this size, so ordinary traffic seldom writes what is shared. */
   private static final long SMALL_BYTES = 16 << 10;
 
   private final long limitBytes;
@@ -20,20 +20,15 @@ public final class MemoryPool {
     this.limitBytes = limitBytes;
   }
 
-  /** For one machine. It has to say that it holds nothing before it stops. */
-  public MemoryShare newShare() {
+  Share newShare() {
     return new Share();
   }
 
-  public long heldBytes() {
-    return heldBytes.get();
-  }
-
-  private final class Share implements MemoryShare {
+  /** One machine's part. Used only on its thread. */
+  final class Share {
     private long countedBytes;
 
-    @Override
-    public boolean tryToAdd(long bytes) {
+    boolean tryToReserve(long bytes) {
       if (bytes < SMALL_BYTES) {
         return countedBytes == 0 || heldBytes.get() < limitBytes;
       }
@@ -43,8 +38,7 @@ public final class MemoryPool {
       return fits;
     }
 
-    @Override
-    public void nowHolds(long bytes) {
+    void nowHolds(long bytes) {
       long rounded = bytes - bytes % SMALL_BYTES;
       if (rounded != countedBytes) {
         heldBytes.addAndGet(rounded - countedBytes);
