@@ -9,5 +9,5 @@ unfinished rounds have read has a second pool. [bug-41-node-memory.md](bug-41-no
 
 **Test.** The coordinator's `SharedMemoryTest`.
 
-**Cost.** Large requests are refused once a node has 192 MiB of them open, with the default heap. In the case above 246 were answered `OK`, 2,416 were refused and 62 were closed. On four busy cores a
-bystander still waited up to 18 s.
+**Cost.** Large requests are refused once a node has 192 MiB of them open, with the default heap. In the case above 278 were answered `OK`, 2,873 were refused and 37 were closed. On four busy cores a
+bystander still waited up to 12 s, and 18 s in an earlier run.

@@ -10,4 +10,7 @@ at once, and is parsed as room appears, 256 KiB in a turn. The connection ends o
 
 **Test.** `ClientSocketTest.whatIsReadAfterAHalfCloseIsParsedOnlyAsThereIsRoom`.
 
+**The first case again.** It filled the kernel's buffers by never reading, and such a client is now read ahead ([bug-56-write-then-read.md](bug-56-write-then-read.md)). With clients that read slowly
+instead, the old code still ran out of heap, and with the fix a bystander waited 0.1 s.
+
 **Cost.** What waits in that way is copied once more.

@@ -5,10 +5,12 @@ import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.conform.Excerpt;
+import dev.piecewise.checker.conform.Lost;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.store.proof.conform.StoreRecording;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +37,7 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try {
       if (Files.isRegularFile(file) && Excerpt.isOne(file)) {
-        Excerpt.Replayed replayed = Excerpt.replay(file);
+        Excerpt.Replayed replayed = Excerpt.replay(file, packagesOfModels());
         System.out.println(replayed.report());
         return replayed.violation().isPresent() ? Exit.FAILED : Exit.HELD;
       }
@@ -46,7 +48,15 @@ public final class ReplayCommand implements Callable<Integer> {
           : replay.outcome() == Replay.Outcome.UNDECIDED ? Exit.INCONCLUSIVE : Exit.HELD;
     } catch (DamagedTrace damaged) {
       throw new Exit(Exit.BAD_INPUT, damaged.getMessage());
+    } catch (Lost lost) {
+      throw new Exit(Exit.INCONCLUSIVE, "the excerpt cannot be judged: " + lost.getMessage());
     }
+  }
+
+  /** A system of your own is known by its suite. */
+  private static List<String> packagesOfModels() {
+    Stream<String> ofSuites = Suite.all().stream().map(it -> it.getClass().getPackageName());
+    return Stream.concat(StoreRecording.PACKAGES.stream(), ofSuites).toList();
   }
 
   /** Ends the verb if no suite has it. */

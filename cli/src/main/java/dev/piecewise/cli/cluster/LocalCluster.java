@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +57,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       ClusterConfig shaped = shape.applyTo(before);
       String name = keys.map(it -> Cargo.nameFor(shaped.name(), it)).orElse(shaped.name());
       var cluster = new LocalCluster(folder, shaped.named(name), tenure);
+      cluster.provideSecret();
       if (before.isEmpty()) {
         Ports.requireFree(cluster.config.nodes());
         folder.found(cluster.config, keys);
@@ -62,7 +65,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
-        if (cluster.ids().stream().anyMatch(id -> cluster.process(id).isPresent())) {
+        if (!NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
           throw new Exit(
               Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
         }
@@ -73,6 +76,19 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       cluster.awaitServing();
       return cluster;
     }
+  }
+
+  /** Draws one if there is none. No data depends on it, but nodes that are running do. */
+  private void provideSecret() throws IOException {
+    SecretFile file = folder.secretFile();
+    if (folder.givenSecret().isEmpty() && Files.notExists(file.path())) {
+      if (ids().stream().anyMatch(id -> process(id).isPresent())) {
+        throw new Exit(
+            Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
+      }
+      file.draw();
+    }
+    file.read();
   }
 
   /**
@@ -100,8 +116,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     Ports.requireFree(List.of(member));
     Survey survey = survey();
     boolean taken = id < survey.config().nodes().size() && !survey.config().node(id).equals(member);
-    if (taken
-        || Petition.requireDone(Petition.toJoin(member).put(survey, Joining.LIMIT)).node() != id) {
+    Petition join = Petition.toJoin(member, folder.secretFile().read());
+    if (taken || Petition.requireDone(join.put(survey, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =
@@ -138,13 +154,22 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   /** Stops every node, by force if need be. That loses nothing: start-up is always recovery. */
   public void down() throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      List<ProcessHandle> running = ids().stream().flatMap(id -> process(id).stream()).toList();
-      running.forEach(ProcessHandle::destroy);
-      if (!awaitGone(ids())) {
-        running.forEach(ProcessHandle::destroyForcibly);
-        requireGone(ids());
+      NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroy);
+      if (!awaitGone(this::isInUse)) {
+        NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroyForcibly);
+        if (!awaitGone(this::isInUse)) {
+          throw new Exit(
+              Exit.FAILED,
+              "a node in " + folder.path() + " still runs: stop it where it was started.");
+        }
       }
     }
+  }
+
+  /** The locks also show a node that is not recognised, or runs in another container. */
+  private boolean isInUse() {
+    return ids().stream().anyMatch(id -> new NodeProcess(folder, id).isFolderInUse())
+        || !NodeProcess.allOf(folder, ids()).isEmpty();
   }
 
   /** As {@code kill -9} does, to all the given nodes at once. */
@@ -171,7 +196,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   /** Unlike the nodes themselves, this knows the folder and process of one that does not answer. */
   public Status status() {
-    return survey().status(id -> process(id).map(ProcessHandle::pid), folder::data);
+    return statusBy(survey());
+  }
+
+  /** The status for an operator, which may take longer to find out. */
+  Status diagnose() {
+    return statusBy(survey().forDiagnosis());
+  }
+
+  private Status statusBy(Survey survey) {
+    return survey.status(id -> process(id).map(ProcessHandle::pid), folder::data);
   }
 
   /** The first status that satisfies a condition, if one does within a time. */
@@ -272,14 +306,14 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   private void requireGone(List<Integer> ids) throws InterruptedException {
-    if (!awaitGone(ids)) {
+    if (!awaitGone(() -> ids.stream().anyMatch(id -> process(id).isPresent()))) {
       throw new Exit(Exit.FAILED, "a node in " + folder.path() + " survives being killed.");
     }
   }
 
-  private boolean awaitGone(List<Integer> ids) throws InterruptedException {
+  private static boolean awaitGone(BooleanSupplier remains) throws InterruptedException {
     Instant deadline = Instant.now().plus(STOP_LIMIT);
-    while (ids.stream().anyMatch(id -> process(id).isPresent())) {
+    while (remains.getAsBoolean()) {
       if (Instant.now().isAfter(deadline)) {
         return false;
       }

@@ -10,10 +10,19 @@ import java.util.Optional;
  * transaction commits, though the connection knows nothing of it.
  */
 public sealed interface SessionRequest extends Reply.Deferred {
-  record Hello(Optional<Integer> protocol, Optional<String> name) implements SessionRequest {
+  record Hello(Optional<Integer> protocol, Optional<String> name, Optional<User> user)
+      implements SessionRequest {
     @Override
     public List<String> words() {
       return name.stream().toList();
+    }
+  }
+
+  /** The password has been checked. */
+  record LogIn(User user) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return List.of();
     }
   }
 
@@ -41,6 +50,12 @@ public sealed interface SessionRequest extends Reply.Deferred {
     public List<String> words() {
       return List.of();
     }
+  }
+
+  /** Only an operator may change the cluster. */
+  enum User {
+    DEFAULT,
+    OPERATOR
   }
 
   /** What a client may say about itself. */

@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
  * How a node treats its clients.
  *
  * @param retention how long the outcomes of ids are kept
+ * @param isOperatorToken judges the password of {@code AUTH operator}
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param clientMemoryBytes for the requests and replies of all clients together
  */
@@ -21,6 +23,7 @@ public record DoorSettings(
     InetSocketAddress address,
     boolean allowFlush,
     Duration retention,
+    Predicate<Bytes> isOperatorToken,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
     int maxClients,
     long clientMemoryBytes) {
@@ -35,9 +38,17 @@ public record DoorSettings(
       InetSocketAddress address,
       boolean allowFlush,
       Duration retention,
+      Predicate<Bytes> isOperatorToken,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       long clientMemoryBytes) {
-    this(address, allowFlush, retention, admin, clientsThatFit(), clientMemoryBytes);
+    this(
+        address,
+        allowFlush,
+        retention,
+        isOperatorToken,
+        admin,
+        clientsThatFit(),
+        clientMemoryBytes);
   }
 
   /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */

@@ -24,6 +24,7 @@ class DescriptorsTest {
             new InetSocketAddress(0),
             false,
             Duration.ofHours(1),
+            _ -> false,
             _ -> new CompletableFuture<>(),
             0);
     System.out.println("clients: " + settings.maxClients());
