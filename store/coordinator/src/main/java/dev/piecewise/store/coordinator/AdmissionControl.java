@@ -58,6 +58,9 @@ final class AdmissionControl {
   private int admittedWeight;
   private int waitingWeight;
 
+  /** Of all open requests: those that wait, those that run, and those that stand aside. */
+  private long openBytes;
+
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
 
@@ -83,9 +86,14 @@ final class AdmissionControl {
   boolean isAtRest() {
     return admittedWeight == 0
         && waitingWeight == 0
+        && openBytes == 0
         && cluster.limit.isIdle()
         && reads.limit.isIdle()
         && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
+  }
+
+  long openBytes() {
+    return openBytes;
   }
 
   /** How long shards are taking to answer, in ticks. */
@@ -102,6 +110,11 @@ final class AdmissionControl {
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
     var open = new OpenRequest(request);
+    openBytes += open.memoryBytes;
+    if (!context.tryToReserve(Coordinator.REQUEST_MEMORY, open.memoryBytes)) {
+      refuse(open, "refused: no memory", context);
+      return null;
+    }
     AdmissionQueue first = firstQueueOf(open);
     if (first.isEmpty() && hasRoom(first)) {
       return offerToShards(open, context);
@@ -152,6 +165,12 @@ final class AdmissionControl {
       open.permits = null;
       admittedWeight -= open.weight;
     }
+  }
+
+  /** Frees all that a request has, once it has ended. */
+  void finish(OpenRequest open) {
+    release(open);
+    openBytes -= open.memoryBytes;
   }
 
   /** A read that waits for its key must not keep out the reads of other keys. */
@@ -334,7 +353,8 @@ final class AdmissionControl {
         });
   }
 
-  private static void refuse(OpenRequest open, String why, Context context) {
+  private void refuse(OpenRequest open, String why, Context context) {
+    finish(open);
     context.mark(why);
     context.send(open.request.client(), new Store.Reply(open.request.tag(), new Answer.TryAgain()));
   }

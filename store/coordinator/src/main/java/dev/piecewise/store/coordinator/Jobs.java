@@ -52,6 +52,10 @@ final class Jobs {
     return running.size() + parked.size();
   }
 
+  long resultBytes() {
+    return resultBytes;
+  }
+
   boolean isAtRest() {
     return size() == 0 && parkedWeight == 0 && resultBytes == 0;
   }
@@ -144,7 +148,9 @@ final class Jobs {
     long more = job.round.resultBytes() - job.resultBytes;
     job.resultBytes += more;
     resultBytes += more;
-    if (more > LIGHT_RESULT_BYTES && resultBytes > settings.admission().resultBytes()) {
+    if (more > LIGHT_RESULT_BYTES
+        && (resultBytes > settings.admission().resultBytes()
+            || !context.tryToReserve(Coordinator.RESULT_MEMORY, more))) {
       context.mark("dropped a round that read too much");
       giveUp(job, endRound(job).mayWrite(), context);
     }
@@ -351,7 +357,7 @@ final class Jobs {
 
   private void answer(Job job, Answer answer, Context context) {
     context.mark("coordinated");
-    admission.release(job.open);
+    admission.finish(job.open);
     if (!job.answered) {
       reply(job, answer, context);
     }

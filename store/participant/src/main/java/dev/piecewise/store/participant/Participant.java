@@ -42,6 +42,9 @@ public final class Participant implements Machine<Object> {
           ClockPoll.REPLICA,
           Table.CLIENT);
 
+  /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
+  public static final String MEMORY = "shards";
+
   /** The types that a participant puts in its table. */
   public static final List<Class<?>> STORED = List.of(Stored.class);
 
@@ -240,6 +243,7 @@ public final class Participant implements Machine<Object> {
     if (reign != null) {
       reign.end(context);
       reign = null;
+      context.nowHolds(MEMORY, 0);
       early.clear();
     }
     leader = node;

@@ -55,6 +55,11 @@ public final class Connection implements Machine<Object> {
     this.concurrent = new ConcurrentCalls(settings, outbox);
   }
 
+  /** The weight of the replies that wait here for earlier ones. */
+  public long heldBytes() {
+    return concurrent.heldBytes();
+  }
+
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
@@ -116,6 +121,10 @@ public final class Connection implements Machine<Object> {
           watches
               .watch(keys)
               .ifPresentOrElse(next -> job = next, () -> outbox.add(Watches.TOO_MANY));
+      case Call.RefusedWatch(Reply.Problem problem) -> {
+        watches.refused(problem);
+        outbox.add(problem);
+      }
       case Call.Control control -> outbox.add(controlOutsideMulti(control));
       case Call.Local(Reply reply) -> outbox.add(reply);
       case Call.Failing(Reply.Problem problem) -> outbox.add(problem);

@@ -206,7 +206,8 @@ public final class StoreNode implements AutoCloseable {
             config.tuning().allowFlush(),
             config.retention(),
             token::matches,
-            admin::answer);
+            admin::answer,
+            wiring.clientMemoryBytes());
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.door.Doorstep.Client;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -194,6 +196,68 @@ class FrontDoorTest {
     }
     assertThat(doorstep.connect().send("INCR a\r\n").lines(2))
         .containsExactly("-ERR max number of clients reached", null);
+  }
+
+  @Test
+  void execDoesNotRunWithoutAWatchThatWasTooLargeToRead() throws IOException {
+    String watch = bulk("watch") + bulk("a");
+    for (String refused :
+        List.of(
+            "*3\r\n" + watch + bulk("k".repeat(1_025)),
+            "*3\r\n" + watch + bulk(LARGEST + "k"),
+            "*12\r\n" + watch + bulk(LARGEST).repeat(10),
+            "*70002\r\n" + watch + bulk("k").repeat(70_000))) {
+      client.send(refused + "MULTI\r\nINCR a\r\nEXEC\r\nEXISTS a\r\nMULTI\r\nEXEC\r\n");
+      assertThat(client.lines(7))
+          .map(line -> line.split(" ", -1)[0])
+          .containsExactly("-ERR", "+OK", "+QUEUED", "-EXECABORT", ":0", "+OK", "*0");
+    }
+  }
+
+  @Test
+  void multiCountsTheWordsThatSessionCommandsKeep() throws IOException {
+    String name = " " + "n".repeat(128);
+    for (String command :
+        List.of(
+            "INFO" + name.repeat(32),
+            "CLIENT SETNAME " + "n".repeat(1_024),
+            "HELLO 2 SETNAME " + "n".repeat(1_024))) {
+      int count = 9 * MEBIBYTE / command.length();
+      client.send("MULTI\r\n" + (command + "\r\n").repeat(count) + "DISCARD\r\n");
+      assertThat(Set.copyOf(client.lines(count + 2)))
+          .containsOnly("+OK", "+QUEUED", "-ERR transaction is larger than 8 MiB");
+    }
+  }
+
+  @Test
+  void repliesThatWaitForAnEarlierOneAreBoundedAndCounted() throws Exception {
+    client.send(set("a", LARGEST) + set("b", "v".repeat(MEBIBYTE / 2))).lines(2);
+    doorstep.connect().send("GET stuck\r\nMGET a a a a a a a\r\nGET b\r\n");
+    await(() -> client.info("mem_clients_normal") >= MEBIBYTE / 2);
+    assertThat(client.info("mem_clients_normal")).isLessThan(MEBIBYTE);
+  }
+
+  @Test
+  void clientInfoHasEveryFieldThatRedisPyReadsAsANumber() throws IOException {
+    String description = client.send("CLIENT INFO\r\n").lines(2).getLast();
+    String fields = "id age idle db sub psub multi qbuf qbuf-free obl argv-mem oll omem tot-mem";
+    for (String field : fields.split(" ", -1)) {
+      assertThat(" " + description).containsPattern(" " + field + "=-?\\d+ ");
+    }
+  }
+
+  @Test
+  void aPipelineThatIsWrittenWholeBeforeAnyOfItIsReadIsAnswered(@TempDir Path folder)
+      throws Exception {
+    int echoes = 150;
+    try (var roomy = new Doorstep(folder, MAX_CLIENTS, 512L * MEBIBYTE)) {
+      Client writer = roomy.connect();
+      Thread flood = flood(writer, ("*2\r\n" + bulk("ECHO") + bulk(LARGEST)).repeat(echoes));
+      assertThat(flood.join(Duration.ofSeconds(60))).as("the write ends").isTrue();
+      for (int echo = 0; echo < echoes; echo++) {
+        assertThat(writer.lines(2)).containsExactly("$1048576", LARGEST);
+      }
+    }
   }
 
   private static Thread flood(Client sender, String bytes) {
