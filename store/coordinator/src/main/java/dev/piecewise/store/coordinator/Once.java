@@ -17,12 +17,18 @@ import java.util.Optional;
  * answered only after a second attempt has put it on record: until then, a copy of the request
  * elsewhere may still commit. For the same reason {@code Expired} is only ever the word of the id's
  * shard. The coordinator's own clock decides no more than when to ask for it.
+ *
+ * <p>A resend whose deadline is later than the one on record is answered only after it has put its
+ * own there. Otherwise the id could be forgotten while the resend would still be accepted.
  */
 final class Once implements Errand {
   private final RunOnce transaction;
 
   /** What the next claim would put on record. */
   private Outcome proposed;
+
+  /** Whether {@link #proposed} has been on record, so that only its deadline is new. */
+  private boolean renewing;
 
   /** Whether the last question asked for the deadline to expire. */
   private boolean late;
@@ -47,7 +53,7 @@ final class Once implements Errand {
 
   @Override
   public Question ask(Context context) {
-    var claim = new Claim(transaction.id(), proposed);
+    var claim = new Claim(transaction.id(), proposed, renewing);
     late =
         !overruled
             && transaction.untilMillis() != RunOnce.NO_DEADLINE
@@ -58,8 +64,8 @@ final class Once implements Errand {
     if (wary) {
       return new Question.LookUp(claim);
     }
-    boolean declining = proposed.declinedAt() != Outcome.COMMITTED;
-    return new Question.Commit(Optional.of(claim), declining ? List.of() : transaction.ops());
+    boolean runs = !renewing && proposed.declinedAt() == Outcome.COMMITTED;
+    return new Question.Commit(Optional.of(claim), runs ? transaction.ops() : List.of());
   }
 
   @Override
@@ -84,14 +90,22 @@ final class Once implements Errand {
         proposed = new Outcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
         yield Optional.empty();
       }
-      case Vote.Known(Outcome known) ->
-          Optional.of(
-              known.fingerprint().equals(proposed.fingerprint())
-                  ? answer(known)
-                  : new Answer.IdReused());
+      case Vote.Known(Outcome known) -> meet(known);
       case Vote.Expired _ -> Optional.of(new Answer.Expired());
       case Vote.Refused _ -> Optional.empty();
     };
+  }
+
+  private Optional<Answer> meet(Outcome known) {
+    if (!known.fingerprint().equals(proposed.fingerprint())) {
+      return Optional.of(new Answer.IdReused());
+    }
+    if (known.covers(transaction.untilMillis())) {
+      return Optional.of(answer(known));
+    }
+    proposed = known.until(transaction.untilMillis());
+    renewing = true;
+    return Optional.empty();
   }
 
   private static Answer answer(Outcome outcome) {

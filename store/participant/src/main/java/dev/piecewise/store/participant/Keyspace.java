@@ -67,9 +67,10 @@ final class Keyspace {
     if (part.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
       Part.Claim claim = part.claim().get();
-      workspace.put(
-          RowKeys.id(claim.id()),
-          new Stored.Recorded(claim.outcome(), judge.generation(), acrossShards));
+      Bytes row = RowKeys.id(claim.id());
+      Optional<Attempt> origin =
+          workspace.get(row) instanceof Stored.Recorded renewed ? renewed.attempt() : acrossShards;
+      workspace.put(row, new Stored.Recorded(claim.outcome(), judge.generation(), origin));
     }
   }
 

@@ -46,10 +46,10 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
     if (part.claim().isPresent()) {
       Part.Claim claim = part.claim().get();
       Optional<Outcome> known = outcomes.apply(claim.id());
-      if (known.isPresent()) {
+      if (known.isPresent() && !claim.replaces(known.get())) {
         return new Vote.Known(known.get());
       }
-      if (hasExpired(claim.outcome().untilMillis())) {
+      if (known.isEmpty() && hasExpired(claim.outcome().untilMillis())) {
         return new Vote.Expired();
       }
     }

@@ -12,4 +12,17 @@ import dev.piecewise.machine.Bytes;
 public record Outcome(Bytes fingerprint, long untilMillis, int declinedAt) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final int COMMITTED = -1;
+
+  /**
+   * Whether a request with this deadline is refused once this outcome is forgotten, as forgetting
+   * it expires its own deadline. A request without a deadline is promised no such thing.
+   */
+  public boolean covers(long deadlineMillis) {
+    return deadlineMillis == NO_DEADLINE
+        || (untilMillis != NO_DEADLINE && deadlineMillis <= untilMillis);
+  }
+
+  public Outcome until(long deadlineMillis) {
+    return new Outcome(fingerprint, deadlineMillis, declinedAt);
+  }
 }

@@ -18,8 +18,21 @@ public record Part(Optional<Claim> claim, List<Op> ops) {
   /**
    * Puts an outcome on record for an id that has none, if the attempt commits. Ids are apart from
    * keys, but placed as keys are. A decline is recorded by a claim with no operations.
+   *
+   * @param renews whether it repeats an outcome that was on record, under a later deadline. Such a
+   *     claim is the whole of its attempt
    */
-  public record Claim(Bytes id, Outcome outcome) {}
+  public record Claim(Bytes id, Outcome outcome, boolean renews) {
+    public Claim(Bytes id, Outcome outcome) {
+      this(id, outcome, false);
+    }
+
+    /** Whether it may take the place of what is on record. A deadline only ever moves on. */
+    public boolean replaces(Outcome known) {
+      long untilMillis = outcome.untilMillis();
+      return renews && !known.covers(untilMillis) && known.until(untilMillis).equals(outcome);
+    }
+  }
 
   public static Part of(Op... ops) {
     return new Part(Optional.empty(), List.of(ops));

@@ -32,7 +32,7 @@ public sealed interface Vote {
             .anyMatch(it -> it instanceof Result.Value(var value) && value.isPresent());
   }
 
-  /** Every operation holds, with these results, and the id is free. */
+  /** Every operation holds, with these results, and the id is free or is being renewed. */
   record Yes(List<Result> results) implements Vote {
     public Yes {
       results = List.copyOf(results);

@@ -5,6 +5,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.contracts.store.model.StoreModel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,6 +54,16 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(Workload.DEADLINE_MILLIS, Workload.DEADLINE_MILLIS + 1)
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT)),
+        Scene.small(Workload.movedDeadline(Workload.DEADLINE_MILLIS))
+            .forgetting()
+            .refinement("refines.moved-deadline")
+            .reachesMark(COMMITTED, "answered Expired")
+            .search(Search.exhaustive(TIGHT.mishaps(1))),
+        Scene.small(Workload.movedDeadline(RunOnce.NO_DEADLINE))
+            .forgetting()
+            .refinement("refines.added-deadline")
+            .reachesMark(COMMITTED, "answered Expired")
+            .search(Search.exhaustive(TIGHT.mishaps(1))),
         Scene.small(Workload.oneTransfer())
             .resolving(2)
             .safety("safety.timeout")

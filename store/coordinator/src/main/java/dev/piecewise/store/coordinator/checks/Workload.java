@@ -63,6 +63,14 @@ record Workload(
     return new Workload(1, false, List.of(List.of(resent), List.of(resent)));
   }
 
+  /** A client that works its deadline out anew for a resend. The reads show how often it ran. */
+  static Workload movedDeadline(long firstMillis) {
+    Command first = once("{b}1", firstMillis, new Op.Add(B, 1));
+    Command resent = once("{b}1", 2 * DEADLINE_MILLIS, new Op.Add(B, 1));
+    Command read = run(new Op.Get(B));
+    return new Workload(1, false, List.of(List.of(first, resent, read, resent, read)));
+  }
+
   /** The audit shows what became of the transfer, whatever its client was told. */
   static Workload auditedTransfer() {
     return new Workload(1, true, List.of(List.of(pay(B, A, 1), AUDIT)));

@@ -23,6 +23,7 @@ public final class EachIdOnce implements Monitor {
       List<Bytes> ids =
           commits.parts().stream()
               .flatMap(part -> part.claim().stream())
+              .filter(claim -> !claim.renews())
               .filter(claim -> claim.outcome().untilMillis() != Outcome.NO_DEADLINE)
               .map(Part.Claim::id)
               .toList();

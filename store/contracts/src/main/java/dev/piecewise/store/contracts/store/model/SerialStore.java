@@ -55,6 +55,18 @@ public final class SerialStore {
         : Optional.empty();
   }
 
+  /** Whether it is a resend whose deadline would outlast the one that is on record. */
+  boolean movesDeadline(RunOnce resend) {
+    Outcome outcome = outcomes.get(resend.id());
+    if (outcome == null || resend.untilMillis() == RunOnce.NO_DEADLINE) {
+      return false;
+    }
+    RunOnce first = outcome.transaction();
+    return first.ops().equals(resend.ops())
+        && (first.untilMillis() == RunOnce.NO_DEADLINE
+            || first.untilMillis() < resend.untilMillis());
+  }
+
   public Answer record(RunOnce transaction, Answer answer) {
     outcomes.put(transaction.id(), new Outcome(transaction, answer));
     return answer;

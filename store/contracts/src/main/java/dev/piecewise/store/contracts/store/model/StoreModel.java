@@ -37,8 +37,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
 
   private record Waiting(Command command) implements Stage {}
 
-  /** Found false, which binds the id only once it is on record. */
-  private record Declining(RunOnce transaction, Answer decline) implements Stage {}
+  /** A decline, or a resend's later deadline. Either binds the id only once it is on record. */
+  private record Recording(RunOnce transaction, Answer answer) implements Stage {}
 
   /** A command on the whole keyspace visits each key at a time of its own. */
   private record Sweeping(Command command, List<Bytes> ahead, List<Bytes> found) implements Stage {}
@@ -138,8 +138,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
       case Waiting(Command.Run run) -> new Done(store.run(run.ops()));
       case Waiting(Command.Status status) -> new Done(store.status(status.id()));
       case Waiting(RunOnce transaction) -> runOnce(transaction);
-      case Declining(RunOnce transaction, Answer decline) ->
-          new Done(store.refusal(transaction).orElseGet(() -> store.record(transaction, decline)));
+      case Recording(RunOnce transaction, Answer answer) -> new Done(record(transaction, answer));
       case Sweeping sweep -> sweep.ahead().isEmpty() ? finish(sweep) : visit(sweep, context);
       case Waiting _, Done _ -> throw new IllegalStateException(stage.toString());
     };
@@ -148,12 +147,21 @@ public final class StoreModel implements SharedModel<Store.Request> {
   private Stage runOnce(RunOnce transaction) {
     Optional<Answer> refusal = store.refusal(transaction);
     if (refusal.isPresent()) {
-      return new Done(refusal.get());
+      return store.movesDeadline(transaction)
+          ? new Recording(transaction, refusal.get())
+          : new Done(refusal.get());
     }
     Answer answer = store.run(transaction.ops());
     return answer instanceof Answer.Declined declined
-        ? new Declining(transaction, new Answer.Declined(declined.index(), Failure.CONDITION))
+        ? new Recording(transaction, new Answer.Declined(declined.index(), Failure.CONDITION))
         : new Done(store.record(transaction, new Answer.Committed(List.of())));
+  }
+
+  private Answer record(RunOnce transaction, Answer answer) {
+    Optional<Answer> refusal = store.refusal(transaction);
+    return refusal.isEmpty() || store.movesDeadline(transaction)
+        ? store.record(transaction, refusal.orElse(answer))
+        : refusal.get();
   }
 
   private Stage visit(Sweeping sweep, Context context) {
@@ -195,7 +203,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
       case Waiting(Command.Run run) -> run.ops().stream().anyMatch(Meaning::mayWrite);
       case Waiting waiting -> waiting.command() instanceof RunOnce;
       case Sweeping sweep -> sweep.command() instanceof Command.Flush;
-      case Declining _ -> true;
+      case Recording _ -> true;
       case Done _ -> false;
     };
   }

@@ -1,0 +1,22 @@
+# A resend that moved its deadline ran twice
+
+**How it showed.** A client worked its `UNTIL` out anew for each send. A resend was answered `COMMITTED`, and that very request, repeated before its
+deadline, was applied again. No fault was needed.
+
+**Cause.** The record of an id kept its first deadline. Forgetting the id expired that one only, so the later deadline found a free id. The same held for
+an id that was first sent without a deadline.
+
+**Fix.** A resend whose deadline the record does not cover is answered only after it has stored its own. It does so with a claim that `renews` the
+outcome and runs no operation (`Once.meet`, `Part.Claim.replaces`). The record keeps the name of the attempt that first committed, which `recover` needs.
+If the id is forgotten between the look and the renewal, the renewal puts the same outcome back.
+
+`-IDREUSED` would have been simpler, but it tells a client whose transfer has committed that nothing was written.
+
+**Tests.** `coordinator.refines.moved-deadline` and `coordinator.refines.added-deadline` are both violated without the fix, and
+`store/coordinator/traces/moved-deadline-runs-twice` keeps the first. The store's model now promises that an answered resend moves the deadline.
+The monitor `EachIdOnce` does not count renewals, which run nothing. The first workload found no violation: without a read between the two resends, the
+model explained the run by forgetting the id before the first of them.
+
+**Cost.** Such a resend takes one more round trip and one write on the id's shard. A claim has one more field.
+
+**What remains.** A new deadline that reaches the id's shard only after the id has been forgotten cannot be told from a new id, unless ids are kept for ever.
