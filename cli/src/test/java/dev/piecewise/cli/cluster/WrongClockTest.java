@@ -70,6 +70,11 @@ class WrongClockTest {
         }
       }
       assertThat(sendEach(cluster, FAST, "ahead", farOff)).containsOnly(COMMITTED);
+      // To the other nodes that deadline is too far off, which is an error only for a new id.
+      assertThat(sendEach(cluster, 2, "ahead", farOff)).containsOnly(COMMITTED);
+      assertThat(sendEach(cluster, 2, "too-far", farOff))
+          .containsOnly(
+              new Reply.Failure("ERR UNTIL is further off than the retention time of 8000 ms"));
     }
   }
 

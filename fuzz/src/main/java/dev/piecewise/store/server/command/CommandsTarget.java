@@ -5,15 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.piecewise.fuzz.Target;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 
 /** The arguments of every command, as words between spaces, and the patterns of SCAN. */
 public final class CommandsTarget implements Target {
-  private final CommandTable table =
-      new CommandTable(true, Duration.ofHours(1), InstantSource.fixed(Instant.ofEpochMilli(1000)));
+  private final CommandTable table = new CommandTable(true);
 
   @Override
   public void run(byte[] input) {

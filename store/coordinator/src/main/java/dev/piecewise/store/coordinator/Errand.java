@@ -11,7 +11,7 @@ interface Errand {
   static Errand of(Command command, Settings settings) {
     return switch (command) {
       case Command.Run run -> new Plain(run.ops());
-      case Command.RunOnce once -> new Once(once);
+      case Command.RunOnce once -> new Once(once, settings.retention());
       case Command.Status status -> new Once.Status(status.id());
       case Command.Scan scan -> new Sweeps.Scan(scan, settings.pageKeys());
       case Command.CountKeys _ -> new Sweeps.Count();

@@ -9,20 +9,22 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A transaction with an id. Every attempt claims the id, so at most one commits. A decline is
  * answered only after a second attempt has put it on record: until then, a copy of the request
- * elsewhere may still commit. For the same reason {@code Expired} is only ever the word of the id's
- * shard. The coordinator's own clock decides no more than when to ask for it.
+ * elsewhere may still commit. For the same reason {@code Expired} and {@code TooFar} are only ever
+ * the word of the id's shard. The coordinator's own clock decides no more than when to ask for it.
  *
  * <p>A resend whose deadline is later than the one on record is answered only after it has put its
  * own there. Otherwise the id could be forgotten while the resend would still be accepted.
  */
 final class Once implements Errand {
   private final RunOnce transaction;
+  private final long retentionMillis;
 
   /** What the next claim would put on record. */
   private Outcome proposed;
@@ -33,9 +35,10 @@ final class Once implements Errand {
   /** Whether the last question asked for the deadline to expire. */
   private boolean late;
 
-  /**
-   * Whether the id's shard has kept the deadline open, so that this clock is not to be believed.
-   */
+  /** Whether the last question asked if the deadline has come within the retention time. */
+  private boolean early;
+
+  /** Whether the id's shard has judged the deadline, so that this clock no longer matters. */
   private boolean overruled;
 
   /**
@@ -44,8 +47,9 @@ final class Once implements Errand {
    */
   private boolean wary;
 
-  Once(RunOnce transaction) {
+  Once(RunOnce transaction, Duration retention) {
     this.transaction = transaction;
+    this.retentionMillis = retention.toMillis();
     this.proposed =
         new Outcome(
             Fingerprint.of(transaction.ops()), transaction.untilMillis(), Outcome.COMMITTED);
@@ -54,12 +58,22 @@ final class Once implements Errand {
   @Override
   public Question ask(Context context) {
     var claim = new Claim(transaction.id(), proposed, renewing);
-    late =
-        !overruled
-            && transaction.untilMillis() != RunOnce.NO_DEADLINE
-            && context.clockMillis() > transaction.untilMillis();
+    long until = transaction.untilMillis();
+    if (!overruled && !renewing && until != RunOnce.NO_DEADLINE) {
+      long now = context.clockMillis();
+      late = now > until;
+      early = now + retentionMillis < until;
+    } else {
+      late = false;
+      early = false;
+    }
     if (late) {
       return new Question.Expire(claim);
+    }
+    if (early) {
+      // The deadline is near enough once the moment just before its retention time has expired.
+      Outcome probe = proposed.until(until - retentionMillis - 1);
+      return new Question.Expire(new Claim(transaction.id(), probe));
     }
     if (wary) {
       return new Question.LookUp(claim);
@@ -84,6 +98,11 @@ final class Once implements Errand {
     wary = false;
     overruled |= late;
     return switch (((Shard.Voted) reply).vote()) {
+      case Vote.Yes _ when early -> Optional.of(new Answer.TooFar(retentionMillis));
+      case Vote.Expired _ when early -> {
+        overruled = true;
+        yield Optional.empty();
+      }
       case Vote.Yes _ when lookedFirst -> Optional.empty();
       case Vote.Yes _ -> Optional.of(answer(proposed));
       case Vote.Declined declined -> {

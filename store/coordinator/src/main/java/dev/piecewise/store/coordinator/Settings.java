@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param patienceTicks the wait after which a request is withdrawn
  * @param withdrawTicks the further wait after which it is answered {@code InDoubt}
  * @param pageKeys the most keys to ask of a shard at once
+ * @param retention how long shards keep ids, which is how far off a deadline may be
  */
 public record Settings(
     Duration tick,
@@ -23,7 +24,8 @@ public record Settings(
     int downTicks,
     int patienceTicks,
     int withdrawTicks,
-    int pageKeys) {
+    int pageKeys,
+    Duration retention) {
 
   /**
    * How much work is admitted. Memory is counted by {@link OpenRequest#weight}.
@@ -76,6 +78,30 @@ public record Settings(
 
   /** Patient enough that a client does not notice a change of leader. */
   public static Settings production() {
-    return new Settings(Duration.ofMillis(10), Admission.PRODUCTION, 4, 3, 10, 200, 400, 100, 1000);
+    return new Settings(
+        Duration.ofMillis(10),
+        Admission.PRODUCTION,
+        4,
+        3,
+        10,
+        200,
+        400,
+        100,
+        1000,
+        Duration.ofHours(1));
+  }
+
+  public Settings withRetention(Duration time) {
+    return new Settings(
+        tick,
+        admission,
+        eagerRetries,
+        quietTicks,
+        resendTicks,
+        downTicks,
+        patienceTicks,
+        withdrawTicks,
+        pageKeys,
+        time);
   }
 }

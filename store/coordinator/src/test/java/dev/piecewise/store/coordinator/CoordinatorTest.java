@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
@@ -26,6 +27,7 @@ class CoordinatorTest {
   private static final Bytes ON_SECOND = Bytes.of("a");
   private static final Command TRANSFER =
       new Command.Run(List.of(new Op.Add(ON_FIRST, -1, 0), new Op.Add(ON_SECOND, 1)));
+  private static final Answer COMMITTED = new Answer.Committed(List.of());
   private static final Vote YES = new Vote.Yes(List.of(Result.DONE));
 
   private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
@@ -264,6 +266,43 @@ class CoordinatorTest {
             List.of(new Op.Add(Bytes.of("a"), -1, 2), new Op.Set(Bytes.of("b"), Bytes.of("cd"))));
     assertThat(HexFormat.of().formatHex(print.unwrap()))
         .isEqualTo("bccc23e15685def66d800a90bd186966");
+  }
+
+  @Test
+  void aDeadlineThatLooksTooFarOffIsAnErrorOnlyIfTheIdsShardAgrees() {
+    long limit = Rig.SETTINGS.retention().toMillis();
+    rig.ask(once(limit + 1));
+    assertThat(answerExpire(new Vote.Yes(List.of())).untilMillis()).isZero();
+    assertThat(rig.answers).containsExactly(new Answer.TooFar(limit));
+    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
+
+    rig.ask(once(limit + 1));
+    answerExpire(new Vote.Expired());
+    rig.ask(once(limit));
+    assertThat(rig.sent(Shard.Expire.class)).hasSize(2);
+    vote(0, YES);
+    vote(1, YES);
+    assertThat(rig.answers).endsWith(COMMITTED, COMMITTED);
+  }
+
+  @Test
+  void aResendGetsItsOutcomeHoweverFarOffItsDeadlineLooks() {
+    Command.RunOnce resend = once(2 * Rig.SETTINGS.retention().toMillis());
+    rig.ask(resend);
+    answerExpire(
+        new Vote.Known(
+            new Outcome(Fingerprint.of(resend.ops()), resend.untilMillis(), Outcome.COMMITTED)));
+    assertThat(rig.answers).containsExactly(COMMITTED);
+  }
+
+  private static Command.RunOnce once(long untilMillis) {
+    return new Command.RunOnce(ON_FIRST, untilMillis, List.of(new Op.Add(ON_FIRST, 1)));
+  }
+
+  private Shard.Expire answerExpire(Vote vote) {
+    Shard.Expire expire = rig.sent(Shard.Expire.class).getLast();
+    rig.tell(new Shard.Voted(expire.lookup().attempt(), expire.lookup().part().slot(), vote));
+    return expire;
   }
 
   /** Answers the prepare that was sent at this index. */

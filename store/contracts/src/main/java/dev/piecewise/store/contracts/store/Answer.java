@@ -31,6 +31,12 @@ public sealed interface Answer {
    */
   record Expired() implements Answer {}
 
+  /**
+   * The id has no outcome on record, and the deadline is further off than the retention time. This
+   * request had no effect and never will.
+   */
+  record TooFar(long retentionMillis) implements Answer {}
+
   /** Nothing is on record for the id. */
   record Unknown() implements Answer {}
 

@@ -14,9 +14,9 @@ public sealed interface Command {
 
   /**
    * The same, at most once for an id. Answered {@code Committed} with no results, {@code Declined},
-   * {@code IdReused} or {@code Expired}. The reason for a decline is not kept, and is always given
-   * as {@code CONDITION}. A resend is a request with the same id and operations, whatever its
-   * deadline.
+   * {@code IdReused}, {@code Expired} or {@code TooFar}. The reason for a decline is not kept, and
+   * is always given as {@code CONDITION}. A resend is a request with the same id and operations,
+   * whatever its deadline.
    */
   record RunOnce(Bytes id, long untilMillis, List<Op> ops) implements Command {
     /** The {@code untilMillis} of a transaction without a deadline. */

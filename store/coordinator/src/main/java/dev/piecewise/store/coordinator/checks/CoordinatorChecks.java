@@ -54,6 +54,11 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(Workload.DEADLINE_MILLIS, Workload.DEADLINE_MILLIS + 1)
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT)),
+        Scene.small(Workload.earlyResend())
+            .refinement("refines.early-resend")
+            .clockReadings(Workload.DEADLINE_MILLIS - 1, Workload.DEADLINE_MILLIS)
+            .reachesMark(COMMITTED, "answered TooFar")
+            .search(Search.exhaustive(TIGHT)),
         Scene.small(Workload.movedDeadline(Workload.DEADLINE_MILLIS))
             .forgetting()
             .refinement("refines.moved-deadline")

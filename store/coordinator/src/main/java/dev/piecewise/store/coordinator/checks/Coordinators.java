@@ -18,17 +18,19 @@ public final class Coordinators {
   /** Searches ignore it. Once faults stop it must be in scale with the log's timers. */
   private static final Duration TICK = Duration.ofMillis(250);
 
+  static final Duration RETENTION = StoreModel.RETENTION;
+
   /** Withdraws at the first tick, and is in doubt at the second. */
   public static final Settings HASTY =
-      new Settings(TICK, Settings.Admission.fixed(2), 0, 1, 1, 1, 1, 1, 9);
+      new Settings(TICK, Settings.Admission.fixed(2), 0, 1, 1, 1, 1, 1, 9, RETENTION);
 
   /** The same, but it retries one conflict. */
   static final Settings RETRYING =
-      new Settings(TICK, Settings.Admission.fixed(2), 1, 1, 1, 1, 1, 1, 9);
+      new Settings(TICK, Settings.Admission.fixed(2), 1, 1, 1, 1, 1, 1, 9, RETENTION);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
   public static final Settings PATIENT =
-      new Settings(TICK, Settings.Admission.fixed(4), 2, 1, 1, 3, 5, 2, 9);
+      new Settings(TICK, Settings.Admission.fixed(4), 2, 1, 1, 3, 5, 2, 9, RETENTION);
 
   /**
    * Patient, with a limit that falls to one request at the first late answer, and soon refuses. Its
@@ -44,7 +46,8 @@ public final class Coordinators {
           3,
           5,
           2,
-          9);
+          9,
+          RETENTION);
 
   /** The same with so little room that a client with four requests is shed. */
   static final Settings SHEDDING =
@@ -57,7 +60,8 @@ public final class Coordinators {
           3,
           5,
           2,
-          9);
+          9,
+          RETENTION);
 
   /** Hasty, with one request under way and room for one to wait. */
   static final Settings QUEUEING =
@@ -70,11 +74,12 @@ public final class Coordinators {
           1,
           1,
           1,
-          9);
+          9,
+          RETENTION);
 
   /** Has room for all that a check asks, and retries every conflict at once. */
   public static final Settings EAGER =
-      new Settings(TICK, Settings.Admission.fixed(64), 1_000, 1, 1, 3, 5, 2, 2);
+      new Settings(TICK, Settings.Admission.fixed(64), 1_000, 1, 1, 3, 5, 2, 2, RETENTION);
 
   private Coordinators() {}
 

@@ -63,6 +63,13 @@ record Workload(
     return new Workload(1, false, List.of(List.of(resent), List.of(resent)));
   }
 
+  /** The same with a deadline that a clock which is behind finds too far off. */
+  static Workload earlyResend() {
+    long until = Coordinators.RETENTION.toMillis() + DEADLINE_MILLIS;
+    Command resent = once("{b}1", until, new Op.Add(B, 1));
+    return new Workload(1, false, List.of(List.of(resent), List.of(resent)));
+  }
+
   /** A client that works its deadline out anew for a resend. The reads show how often it ran. */
   static Workload movedDeadline(long firstMillis) {
     Command first = once("{b}1", firstMillis, new Op.Add(B, 1));

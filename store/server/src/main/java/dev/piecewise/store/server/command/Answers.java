@@ -20,6 +20,8 @@ public final class Answers {
       case Answer.Unknown _ -> new Reply.Status("UNKNOWN");
       case Answer.IdReused _ -> new Reply.Problem("IDREUSED the id belongs to another transaction");
       case Answer.Expired _ -> new Reply.Problem("EXPIRED the time given by UNTIL has passed");
+      case Answer.TooFar(long millis) ->
+          Reply.error("UNTIL is further off than the retention time of " + millis + " ms");
       default -> unsettled(answer);
     };
   }

@@ -14,8 +14,6 @@ import static dev.piecewise.store.server.command.Signature.Keys.WRITES_PAIRS;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.server.resp.Reply;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +24,7 @@ public final class CommandTable {
   private final Map<String, Signature> signatures = new LinkedHashMap<>();
   private final Catalogue catalogue;
 
-  /** The {@code retention} and the {@code clock} limit how far off a TXN's deadline may be. */
-  public CommandTable(boolean allowFlush, Duration retention, InstantSource clock) {
+  public CommandTable(boolean allowFlush) {
     add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, Shape.FIRST_VALUE));
     add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, Shape.ALL_VALUES));
     add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, Shape.SUM));
@@ -52,7 +49,7 @@ public final class CommandTable {
     add("discard", 1, NONE, _ -> Call.Control.DISCARD);
     add("watch", -2, READS_ALL, in -> new Call.Watch(in.each(Arguments::key)));
     add("unwatch", 1, NONE, _ -> Call.Control.UNWATCH);
-    add("txn", -4, WRITES_OTHERS, new TransactionCommands(retention, clock)::run);
+    add("txn", -4, WRITES_OTHERS, TransactionCommands::run);
     add("txn.status", 2, NONE, TransactionCommands::status);
 
     add("scan", -2, NONE, KeyspaceCommands::scan);

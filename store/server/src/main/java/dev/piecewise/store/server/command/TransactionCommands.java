@@ -3,23 +3,15 @@ package dev.piecewise.store.server.command;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 
 /** TXN and TXN.STATUS. */
 final class TransactionCommands {
-  private final Duration retention;
-  private final InstantSource clock;
+  private TransactionCommands() {}
 
-  TransactionCommands(Duration retention, InstantSource clock) {
-    this.retention = retention;
-    this.clock = clock;
-  }
-
-  Call run(Arguments in) {
+  static Call run(Arguments in) {
     Bytes id = in.shortWord("id");
-    long untilMillis = in.accept("until") ? deadline(in.integer()) : Command.RunOnce.NO_DEADLINE;
+    long untilMillis = in.accept("until") ? in.integer() : Command.RunOnce.NO_DEADLINE;
     List<Op> ops = Limits.within(in.each(TransactionCommands::op));
     if (ops.isEmpty()) {
       throw Misuse.failing("TXN needs at least one op");
@@ -29,14 +21,6 @@ final class TransactionCommands {
 
   static Call status(Arguments in) {
     return new Call.Concurrent(new Command.Status(in.shortWord("id")));
-  }
-
-  private long deadline(long untilMillis) {
-    if (untilMillis > clock.millis() + retention.toMillis()) {
-      throw Misuse.failing(
-          "UNTIL is further off than the retention time of " + retention.toMillis() + " ms");
-    }
-    return untilMillis;
   }
 
   private static Op op(Arguments in) {

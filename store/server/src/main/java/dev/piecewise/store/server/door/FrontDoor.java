@@ -18,7 +18,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
@@ -52,8 +51,7 @@ public final class FrontDoor implements AutoCloseable {
     this.node = node;
     this.coordinators = List.copyOf(coordinators);
     this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
-    var table =
-        new CommandTable(settings.allowFlush(), settings.retention(), InstantSource.system());
+    var table = new CommandTable(settings.allowFlush());
     this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()

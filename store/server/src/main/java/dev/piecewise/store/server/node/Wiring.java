@@ -105,6 +105,7 @@ final class Wiring {
     var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
     var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
     var participant = dev.piecewise.store.participant.Settings.production(config.retention());
+    var coordinator = Settings.production().withRetention(config.retention());
     return List.of(
         bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
             .storing(Storage.SHARED_LOG)
@@ -116,7 +117,7 @@ final class Wiring {
                 Participant.INTERFACES,
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .placedWith("shard"),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator)),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))

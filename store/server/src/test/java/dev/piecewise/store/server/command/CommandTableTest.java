@@ -6,9 +6,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.resp.Reply;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,9 +21,7 @@ class CommandTableTest {
   private static final Bytes KEY = Bytes.of("k");
   private static final Bytes VALUE = Bytes.of("v");
 
-  private final CommandTable table =
-      new CommandTable(
-          false, Duration.ofMillis(500), InstantSource.fixed(Instant.ofEpochMilli(1_000)));
+  private final CommandTable table = new CommandTable(false);
 
   @Test
   void txnTakesEveryKindOfOp() {
@@ -45,7 +40,6 @@ class CommandTableTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TXN t UNTIL 1501 DEL k",
         "TXN t UNTIL soon DEL k",
         "TXN t UNTIL 1200",
         "TXN t ADD k",

@@ -10,8 +10,6 @@ import dev.piecewise.store.server.resp.Reply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +31,7 @@ class SheddingTest {
     var clients = new Clients(1, Long.MAX_VALUE);
     var shared =
         new ClientSocket.Shared(
-            new CommandTable(false, Duration.ofHours(1), InstantSource.system()),
-            clients,
-            () -> false,
-            _ -> new CompletableFuture<>());
+            new CommandTable(false), clients, () -> false, _ -> new CompletableFuture<>());
     var session = new Session(clients.admit(channel), "client", clients);
     channel
         .pipeline()

@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.contracts.store.Store;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
  * was {@code InDoubt}, or whose coordinator crashed, may take that step at any later time.
  */
 public final class StoreModel implements SharedModel<Store.Request> {
+  /** The model reads no clock, and only quotes this. */
+  public static final Duration RETENTION = Duration.ofHours(1);
+
   /** How far a request has come. */
   private sealed interface Stage {}
 
@@ -130,6 +134,13 @@ public final class StoreModel implements SharedModel<Store.Request> {
       // Clocks may show any time, so this may happen at any time. But it binds every resend.
       actions.mishap(
           "expire " + name, _ -> open.put(name, new Open(caller, new Done(store.expire(late)))));
+      if (store.refusal(late).isEmpty()) {
+        actions.mishap(
+            "find too far " + name,
+            _ ->
+                open.put(
+                    name, new Open(caller, new Done(new Answer.TooFar(RETENTION.toMillis())))));
+      }
     }
   }
 

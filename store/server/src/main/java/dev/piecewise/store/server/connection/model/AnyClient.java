@@ -10,9 +10,6 @@ import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Line;
 import dev.piecewise.store.server.resp.Reply;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,7 +28,7 @@ public final class AnyClient implements Machine<Line.Output>, Spontaneous {
   public record Habits(List<Pipeline> menu, int sends, int window) {
     /** Each pipeline is written as it would be typed: {@code "MULTI; INCR a; EXEC"}. */
     public static Habits of(int sends, int window, String... pipelines) {
-      var table = new CommandTable(true, Duration.ZERO, InstantSource.fixed(Instant.EPOCH));
+      var table = new CommandTable(true);
       List<Pipeline> menu =
           Stream.of(pipelines).map(text -> new Pipeline(text, parse(text, table))).toList();
       return new Habits(menu, sends, window);
