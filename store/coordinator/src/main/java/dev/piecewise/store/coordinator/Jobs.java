@@ -71,6 +71,12 @@ final class Jobs {
     }
     Question question = job.errand.ask(context);
     Attempt attempt = attempts.next(context);
+    // If the node is paused after this, the attempt's stamp is old by then, and shards refuse it.
+    if (job.errand.isStale(context)) {
+      context.mark("refused: waited for too long");
+      giveUp(job, false, context);
+      return;
+    }
     Round round = Round.of(question, attempt, job.age, routes.map(), context.self(Shard.CLIENT));
     List<Round.Call> calls = round.unanswered();
     for (Round.Call call : calls) {

@@ -83,6 +83,12 @@ final class Once implements Errand {
   }
 
   @Override
+  public boolean isStale(Context context) {
+    return transaction.staleAtMillis() != RunOnce.NEVER_STALE
+        && context.clockMillis() >= transaction.staleAtMillis();
+  }
+
+  @Override
   public boolean isWary() {
     return wary;
   }

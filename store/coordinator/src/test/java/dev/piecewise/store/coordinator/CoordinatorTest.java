@@ -295,6 +295,19 @@ class CoordinatorTest {
     assertThat(rig.answers).containsExactly(COMMITTED);
   }
 
+  @Test
+  void aTransactionThatHasWaitedForTooLongBeginsNoAttempt() {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(0));
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.sent).isEmpty();
+
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.pass(5);
+    vote(0, Vote.Refused.CONFLICT);
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
+    assertThat(rig.sent).hasSize(1);
+  }
+
   private static Command.RunOnce once(long untilMillis) {
     return new Command.RunOnce(ON_FIRST, untilMillis, List.of(new Op.Add(ON_FIRST, 1)));
   }

@@ -1,6 +1,8 @@
 package dev.piecewise.store.participant;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,7 +20,7 @@ public record Settings(
     Duration forgettingPeriod,
     Optional<Retention> retention) {
   /** In production, whatever the retention time. */
-  public static final int GENERATIONS_KEPT = 4;
+  public static final int GENERATIONS_KEPT = 5;
 
   static final int INLINE_BYTES = 1_024;
 
@@ -82,12 +84,21 @@ public record Settings(
   public record Retention(Duration time, int generations, Duration pause) {}
 
   public static Settings production(Duration retention) {
+    Duration kept = retention.plus(longestWait(retention));
     return new Settings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         Duration.ofSeconds(5),
-        Optional.of(new Retention(retention, GENERATIONS_KEPT, Duration.ofMillis(250))));
+        Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))));
+  }
+
+  /**
+   * How long a transaction with an id may wait on its node and still run. Ids are kept for that
+   * much longer than the retention time.
+   */
+  public static Duration longestWait(Duration retention) {
+    return Collections.max(List.of(retention.dividedBy(4), Duration.ofSeconds(4)));
   }
 
   int generationsKept() {

@@ -31,7 +31,7 @@ class ParticipantTest {
     store.simulation.runFor(Duration.ofMinutes(14));
     assertThat(store.run(claim(KEY, outcome))).isInstanceOf(Vote.Yes.class);
 
-    store.simulation.runFor(RETENTION);
+    store.simulation.runFor(RETENTION.plus(Settings.longestWait(RETENTION)));
     assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Known(outcome));
 
     store.simulation.runFor(RETENTION.dividedBy(4));

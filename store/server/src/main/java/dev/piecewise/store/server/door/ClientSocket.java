@@ -99,7 +99,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
       switch (request) {
         case Request.Words(List<Bytes> words) -> {
-          Parsed parsed = shared.commands().parse(words);
+          Parsed parsed = InputAge.stamp(shared.commands().parse(words), channel);
           if (backlog.shed(parsed, most)) {
             refusals++;
           } else {

@@ -10,14 +10,14 @@ import java.util.function.Function;
 /**
  * How a node treats its clients.
  *
- * @param retention how long the outcomes of ids are kept
+ * @param longestWait after which a TXN that has not begun is refused
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param clientMemoryBytes for the requests and replies of all clients together
  */
 public record DoorSettings(
     InetSocketAddress address,
     boolean allowFlush,
-    Duration retention,
+    Duration longestWait,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
     int maxClients,
     long clientMemoryBytes) {
@@ -26,8 +26,8 @@ public record DoorSettings(
   public DoorSettings(
       InetSocketAddress address,
       boolean allowFlush,
-      Duration retention,
+      Duration longestWait,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin) {
-    this(address, allowFlush, retention, admin, 10_000, Runtime.getRuntime().maxMemory() / 4);
+    this(address, allowFlush, longestWait, admin, 10_000, Runtime.getRuntime().maxMemory() / 4);
   }
 }

@@ -57,6 +57,7 @@ public final class FrontDoor implements AutoCloseable {
         new ServerBootstrap()
             .group(node.eventLoops())
             .channel(Transport.serverChannel())
+            .handler(new InputAge(settings.longestWait(), Uptime.SYSTEM))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replication;
@@ -138,7 +139,10 @@ public final class StoreNode implements AutoCloseable {
     admin = new Admin(config, folder, node);
     var settings =
         new DoorSettings(
-            address.resolve(), config.tuning().allowFlush(), config.retention(), admin::answer);
+            address.resolve(),
+            config.tuning().allowFlush(),
+            Settings.longestWait(config.retention()),
+            admin::answer);
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {

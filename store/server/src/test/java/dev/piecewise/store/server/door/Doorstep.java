@@ -29,12 +29,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A real node and front door, before a store in memory that refuses the key "away" and never
- * answers about the key "stuck".
+ * answers about the key "stuck". It commits a TXN only if that says when it will be stale.
  */
 final class Doorstep implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final Ref<Store.Request> COORDINATOR = Store.COORDINATOR.at(0);
+  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
   private final Node node;
   private final FrontDoor door;
@@ -52,12 +53,7 @@ final class Doorstep implements AutoCloseable {
             node,
             List.of(COORDINATOR),
             new DoorSettings(
-                ANY_PORT,
-                false,
-                Duration.ofHours(1),
-                Doorstep::admin,
-                maxClients,
-                clientMemoryBytes));
+                ANY_PORT, false, LONGEST_WAIT, Doorstep::admin, maxClients, clientMemoryBytes));
   }
 
   Client connect() throws IOException {
@@ -119,6 +115,13 @@ final class Doorstep implements AutoCloseable {
 
     @Override
     public void receive(Store.Request request, Context context) {
+      if (request.command() instanceof Command.RunOnce once) {
+        long leftMillis = once.staleAtMillis() - context.clockMillis();
+        boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;
+        Answer answer = fresh ? new Answer.Committed(List.of()) : new Answer.TryAgain();
+        context.send(request.client(), new Store.Reply(request.tag(), answer));
+        return;
+      }
       var run = (Command.Run) request.command();
       if (run.ops().stream().noneMatch(op -> op.key().utf8().equals("stuck"))) {
         boolean away = run.ops().stream().anyMatch(op -> op.key().utf8().equals("away"));

@@ -1,0 +1,26 @@
+# A node that woke from a long pause applied a `TXN` again
+
+**How it showed.** A client sent a transfer to a paused node, gave up, and had it committed through another. The node woke after the id had been
+forgotten, read the old request from its socket, and ran it.
+
+**Cause.** Nothing bounded the age of a request: not in the accept queue, a socket's buffer, a `Connection` or the coordinator, which counts ticks.
+
+**Fix.** The door's `InputAge` knows for each socket, and for the listener, a time before which all input has been read. From that it tells each `TXN` when
+it will have waited for too long (`RunOnce.staleAtMillis`): after a quarter of the retention time, and at least 4 s. From then on the coordinator begins no
+attempt for it, and answers `-TRYAGAIN`, which is true of that copy. That one test covers every queue of the node, and a socket that went unread without
+any pause. Shards keep ids for that much longer than the retention time, so a resend that arrives at its very end is safe too.
+
+The age of a socket's input is elapsed time (`Uptime`), which counts a suspended machine and ignores a wall clock that is set. No connection is closed.
+Restarting the node after a pause was rejected: it would break connections, and a restarted replica counts for nothing until it has caught up.
+
+**Tests.** `InputAgeTest`, and `CoordinatorTest.aTransactionThatHasWaitedForTooLongBeginsNoAttempt`, which fails without the coordinator's test of the age.
+The checker has no pauses of a measured length, so it could not have found this. `ParticipantTest.anIdIsKeptForTheRetentionTimeAndThenItsDeadlineExpires` now demands the id
+after the longer time, and its end a quarter of the retention time after that, as before.
+
+**Cost.** Ids and the traces of deleted keys are kept for 1.25 to 1.5 times the retention time, and not 1 to 1.25 times. For about 0.2 s after a long
+pause, fresh `TXN`s are refused with the stale ones. Once a `TXN` has been read, its age is measured by the wall clock, the only one that a machine has. So
+if that clock jumps ahead by more than the limit, those that are waiting at that moment get `-TRYAGAIN`.
+
+**What remains.** A node cannot see a delay on the client's machine or in the network, nor a pause that none of its clocks shows. `UNTIL` covers those.
+An attempt that had been named before the pause is stopped by the shards' seal on old stamps, which takes up to about 13 s. So a retention time below
+10 s leaves that moment open.
