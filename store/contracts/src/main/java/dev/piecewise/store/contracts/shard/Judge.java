@@ -19,8 +19,9 @@ import java.util.function.Function;
  *
  * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of ids, and the
  * versions of deleted keys, for {@code generationsKept} whole ones. Versions carry the generation
- * in their high bits, so a key whose past is forgotten never repeats one, and a watch is touched
- * needlessly only if its key is absent and the watch is older than all that is kept.
+ * in their high bits, so a key whose past is forgotten never repeats one, and a watch fails only if
+ * it was touched. If its key is absent and it is older than all that is kept, nobody can tell, and
+ * its part is refused.
  *
  * @param expiredBelowMillis claims with an earlier deadline are refused. It only rises, and is
  *     above the deadline of every outcome that has been forgotten and every claim that has been
@@ -58,6 +59,8 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
       ops.add(op instanceof Op.IfVersion watch ? renewed(watch, cells.apply(op.key())) : op);
     }
     return switch (Meaning.run(ops, key -> renewed(cells.apply(key)))) {
+      case Meaning.FailedAt(int index, _) when isPastTelling(part.ops().get(index), cells) ->
+          Vote.Refused.BUSY;
       case Meaning.FailedAt(int index, Failure why) -> new Vote.Declined(index, why);
       case Meaning.AllHeld _ when ops.size() < part.ops().size() ->
           new Vote.Declined(ops.size(), Failure.TOO_LONG);
@@ -136,6 +139,14 @@ public record Judge(long generation, int generationsKept, long expiredBelowMilli
       return new Op.IfVersion(watch.key(), renewed(cell).version());
     }
     return watchedIn == generation ? watch : new Op.IfVersion(watch.key(), NO_VERSION);
+  }
+
+  /** Whether it watches an absent key that may have been set, deleted and forgotten since. */
+  private boolean isPastTelling(Op op, Function<Bytes, Cell> cells) {
+    return op instanceof Op.IfVersion(Bytes key, long version)
+        && mayForget(version >> WRITE_COUNT_BITS)
+        && !cells.apply(key).isPresent()
+        && cells.apply(key).version() <= version;
   }
 
   private static Vote unlessTooLarge(Meaning.AllHeld held) {

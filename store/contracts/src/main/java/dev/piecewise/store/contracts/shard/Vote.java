@@ -58,7 +58,10 @@ public sealed interface Vote {
   enum Refused implements No {
     /** It stood in another's way, was withdrawn, or came too late. A new attempt may do better. */
     CONFLICT,
-    /** The shard is overloaded, or the keys have long been held by an attempt in doubt. */
+    /**
+     * A new attempt would do no better now. The shard is overloaded, the keys have long been held
+     * by an attempt in doubt, or a watch is too old to judge.
+     */
     BUSY
   }
 }

@@ -22,7 +22,7 @@ class JudgeTest {
   private record Watch(long version, long generation, boolean touched) {}
 
   @Test
-  void inEveryHistoryAWatchFailsIfTouchedAndOtherwiseOnlyIfOldAndAbsent() {
+  void inEveryHistoryAWatchFailsJustIfTouchedAndIsRefusedOnlyIfOldAndAbsent() {
     explore(Judge.first(KEPT), Cell.ABSENT, null, 9);
   }
 
@@ -43,10 +43,11 @@ class JudgeTest {
   /** Tries every sequence of watching, setting, deleting, aging and forgetting. */
   private static void explore(Judge judge, Cell cell, Watch watch, int steps) {
     if (watch != null) {
-      boolean passes =
-          vote(judge, cell, List.of(new Op.IfVersion(KEY, watch.version()))) instanceof Vote.Yes;
+      Vote vote = vote(judge, cell, List.of(new Op.IfVersion(KEY, watch.version())));
+      boolean passes = vote instanceof Vote.Yes;
       boolean excused = !cell.isPresent() && judge.generation() > watch.generation() + KEPT;
       assertThat(passes).isEqualTo(!watch.touched() && !excused);
+      assertThat(vote instanceof Vote.Declined ? watch.touched() : passes || excused).isTrue();
     }
     if (steps == 0) {
       return;
