@@ -32,6 +32,7 @@ final class Ballot implements Round {
 
   private boolean declined;
   private boolean withdrawn;
+  private boolean announced;
   private int readBytes;
   private long resultBytes;
 
@@ -142,6 +143,7 @@ final class Ballot implements Round {
 
   /** Once, and without waiting: a shard that misses the decision asks the other shards. */
   private void announce(boolean commit, Routes routes, Context context) {
+    announced = true;
     if (votes.size() == 1) {
       return;
     }
@@ -156,6 +158,14 @@ final class Ballot implements Round {
   @Override
   public boolean mayWrite() {
     return writes && !declined;
+  }
+
+  /** Or the shards would hold its keys until they had the missing vote, which may be never. */
+  @Override
+  public void drop(Routes routes, Context context) {
+    if (!announced && !mayWrite()) {
+      announce(false, routes, context);
+    }
   }
 
   @Override

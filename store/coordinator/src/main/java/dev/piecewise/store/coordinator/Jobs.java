@@ -152,12 +152,12 @@ final class Jobs {
     resultBytes += more;
     if (more > LIGHT_RESULT_BYTES && resultBytes > settings.admission().resultBytes()) {
       context.mark("dropped a round that read too much");
-      giveUp(job, endRound(job).mayWrite(), context);
+      giveUp(job, endRound(job, context).mayWrite(), context);
     }
   }
 
   private void conclude(Job job, Shard.Reply reply, Context context) {
-    Round round = endRound(job);
+    Round round = endRound(job, context);
     boolean mayHaveWritten = round.mayWrite();
     if (reply instanceof Shard.Forgotten && mayHaveWritten) {
       context.mark("attempt forgotten");
@@ -209,7 +209,7 @@ final class Jobs {
 
     int overdueTicks = job.ticks - settings.patienceTicks();
     if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
-      giveUp(job, endRound(job).mayWrite(), context);
+      giveUp(job, endRound(job, context).mayWrite(), context);
     } else if (overdueTicks == 0) {
       withdraw(job, context);
     } else if (job.roundTicks >= settings.quietTicks() + 2 * admission.delayTicks()) {
@@ -283,7 +283,7 @@ final class Jobs {
       if (job.round instanceof Ballot) {
         send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
       } else if (wasSplit(calls.getFirst().slot(), former)) {
-        endRound(job);
+        endRound(job, context);
         start(job, context);
       }
     }
@@ -334,9 +334,10 @@ final class Jobs {
     return route.isOpen() || route.isDown();
   }
 
-  private Round endRound(Job job) {
+  private Round endRound(Job job, Context context) {
     Round round = job.round;
     running.remove(round.attempt().number());
+    round.drop(routes, context);
     job.round = null;
     resultBytes -= job.resultBytes;
     job.resultBytes = 0;

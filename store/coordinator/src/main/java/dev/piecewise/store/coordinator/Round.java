@@ -64,6 +64,9 @@ interface Round {
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();
 
+  /** Nothing more will be heard for it. */
+  default void drop(Routes routes, Context context) {}
+
   default boolean isStampCheck() {
     return false;
   }

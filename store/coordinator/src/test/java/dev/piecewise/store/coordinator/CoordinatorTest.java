@@ -132,6 +132,22 @@ class CoordinatorTest {
   }
 
   @Test
+  void anAttemptThatCannotWriteFreesItsKeysWhenItIsGivenUp() {
+    rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST), new Op.Get(ON_SECOND))));
+    rig.ask(TRANSFER);
+    rig.ask(TRANSFER);
+    vote(0, new Vote.Yes(List.of(new Result.Value(Optional.empty()))));
+    vote(2, new Vote.Declined(0, Failure.CONDITION));
+    vote(4, YES);
+    rig.pass(6000);
+    List<Shard.Prepare> prepares = rig.sent(Shard.Prepare.class);
+    assertThat(rig.sent(Shard.Decide.class))
+        .containsOnly(
+            new Shard.Decide(prepares.get(0).attempt(), false),
+            new Shard.Decide(prepares.get(2).attempt(), false));
+  }
+
+  @Test
   void aRetryKeepsItsAgeAndRisesAboveTheSeal() {
     rig.ask(TRANSFER);
     rig.pass(20);

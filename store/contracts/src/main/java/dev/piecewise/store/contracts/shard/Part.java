@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import java.util.List;
@@ -41,6 +42,10 @@ public record Part(Optional<Claim> claim, List<Op> ops) {
   /** The slot that names this part. Only the slot's owner may vote on the part. */
   public int slot() {
     return Slots.of(claim.isPresent() ? claim.get().id() : ops.getFirst().key());
+  }
+
+  public boolean mayWrite() {
+    return claim.isPresent() || ops.stream().anyMatch(Meaning::mayWrite);
   }
 
   /** The slots of the claim and of every operation. A split may come to run between them. */

@@ -54,6 +54,9 @@ public final class Shard {
   /**
    * Tells the decision, and is not answered. The sender promises that it has seen a {@link Vote.No}
    * or else the votes on all parts, and that {@code commit} is true exactly if all are yes.
+   *
+   * <p>It may also abort an attempt that cannot write, because no part does or one has declined, if
+   * it makes no more use of that attempt's votes.
    */
   public record Decide(Attempt attempt, boolean commit) implements Request {}
 

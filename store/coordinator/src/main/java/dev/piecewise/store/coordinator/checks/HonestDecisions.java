@@ -7,13 +7,16 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow.Stance;
 import dev.piecewise.store.contracts.shard.Shard;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * What coordinators promise to shards, and what the shards' own checks assume of them: a name is
- * used for one attempt only, and a decision follows from the votes that were heard.
+ * used for one attempt only, and a decision follows from the votes that were heard. Only an attempt
+ * that cannot write may be aborted sooner.
  */
 public final class HonestDecisions implements Monitor {
   private record PartName(Attempt attempt, int slot) {}
@@ -21,6 +24,7 @@ public final class HonestDecisions implements Monitor {
   /** The first prepare of each attempt. */
   private final Map<Attempt, Shard.Prepare> attempts = new HashMap<>();
 
+  private final Set<Attempt> writing = new HashSet<>();
   private final Map<PartName, Stance> heard = new HashMap<>();
 
   @Override
@@ -30,6 +34,9 @@ public final class HonestDecisions implements Monitor {
       Require.that(
           first.client().equals(prepare.client()) && first.slots().equals(prepare.slots()),
           "no two attempts share a name");
+      if (prepare.part().mayWrite()) {
+        writing.add(prepare.attempt());
+      }
     } else if (event instanceof Event.Delivered(_, Shard.Voted voted)) {
       heard.put(new PartName(voted.attempt(), voted.slot()), Stance.of(voted.vote()));
     } else if (event instanceof Event.Sent(_, Shard.Decide(Attempt attempt, boolean commit), _)) {
@@ -37,6 +44,9 @@ public final class HonestDecisions implements Monitor {
           attempts.get(attempt).slots().stream()
               .map(slot -> heard.get(new PartName(attempt, slot)))
               .toList();
+      if (!commit && (!writing.contains(attempt) || stances.contains(Stance.DECLINED))) {
+        return;
+      }
       Require.that(
           stances.contains(Stance.NO) || stances.stream().allMatch(Objects::nonNull),
           "a decision waits for a no, or for every vote");

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /**
  * Any number of coordinators that keep their side of the contract, and no more: they send each
  * request to any replica at any time, heed no hints but routes, and may stop for good at any point.
- * All that they promise is to decide by the votes.
+ * All that they promise is to decide by the votes, unless the attempt cannot write.
  */
 public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   /**
@@ -190,7 +190,13 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   private boolean isDecided(Call call) {
     return call.parts.stream().anyMatch(part -> part.stance == Stance.NO)
-        || call.parts.stream().allMatch(part -> part.stance != null);
+        || call.parts.stream().allMatch(part -> part.stance != null)
+        || (habits.withdraws() && call.requests > 0 && cannotWrite(call.parts));
+  }
+
+  private static boolean cannotWrite(List<Call> parts) {
+    return parts.stream().anyMatch(part -> part.stance == Stance.DECLINED)
+        || parts.stream().noneMatch(it -> ((Shard.Prepare) it.routed.request()).part().mayWrite());
   }
 
   private static boolean allSay(List<Call> parts, Stance stance) {
