@@ -165,6 +165,10 @@ final class Outbox {
     return open.hurried || !open.letters.isEmpty();
   }
 
+  boolean awaitsWrite() {
+    return writesDone < writesSent;
+  }
+
   boolean hasUnsentChanges() {
     return !open.changes.isEmpty();
   }

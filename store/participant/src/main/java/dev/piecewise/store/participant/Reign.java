@@ -33,6 +33,7 @@ final class Reign {
   private final Adoption adoption;
   private final OutcomeSearch outcomeSearch;
   private final Frontier frontier = new Frontier();
+  private final Stall stall;
   private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
@@ -57,6 +58,7 @@ final class Reign {
     aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
+    stall = new Stall(desk.outbox, settings.patience());
     patrolPeriod = settings.patience().patrol();
   }
 
@@ -137,7 +139,8 @@ final class Reign {
       case Shard.Count count -> survey(count, count.client(), count.slot(), context);
       case Shard.Probe(var client) -> {
         int node = context.self().node();
-        context.send(client, new Shard.Leader(desk.shard, node, node));
+        int leader = stall.probed() ? Shard.NO_LEADER : node;
+        context.send(client, new Shard.Leader(desk.shard, node, leader));
       }
     }
     moveOn(context);
@@ -226,6 +229,7 @@ final class Reign {
 
   void written(long number, Context context) {
     Map<Bytes, Disk.Change> changes = desk.outbox.written(number, context);
+    stall.end();
     desk.telling.written(number, context);
     desk.workspace.written(number, changes.keySet());
     splitting.written(number, changes.values());
@@ -457,6 +461,7 @@ final class Reign {
     patrolDue = false;
     decisions.patrol(context);
     voting.patrol(context);
+    stall.patrol();
     if (desk.outbox.hasUnsentChanges()) {
       desk.outbox.flush(context);
     }
@@ -487,7 +492,10 @@ final class Reign {
     }
     boolean unhurriedChanges = desk.outbox.hasUnsentChanges() && !desk.outbox.isUrgent();
     if (!patrolDue
-        && (unhurriedChanges || voting.waiters() > 0 || !decisions.undecided().isEmpty())) {
+        && (unhurriedChanges
+            || stall.isBeingTimed()
+            || voting.waiters() > 0
+            || !decisions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(Reminder.PATROL, patrolPeriod);
     }

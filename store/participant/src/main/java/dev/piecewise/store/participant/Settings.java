@@ -52,7 +52,8 @@ public record Settings(
    * @param beforeResolving until the fellow shards are asked about an undecided attempt, unless its
    *     coordinator is suspected sooner
    * @param betweenResolves the longest gap between two askings, which doubles up to this
-   * @param beforeRefusing until a request that waits for its keys is refused
+   * @param beforeRefusing until a request that waits for its keys is refused. After twice as many,
+   *     a leader that commits nothing says that there is none
    */
   public record Patience(
       Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}

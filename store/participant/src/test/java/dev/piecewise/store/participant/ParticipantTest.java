@@ -98,6 +98,22 @@ class ParticipantTest {
     assertThat(store.run(new Op.Add(KEY, 1))).isInstanceOf(Vote.Yes.class);
   }
 
+  @Test
+  void aLeaderThatCannotCommitSaysThatThereIsNoneUntilItCan() {
+    SimulatedStore store = store(1);
+    store.run(new Op.Add(KEY, 1));
+    store.tables.getFirst().pauseMicros = 3_000_000;
+    store.transact(List.of(Part.of(new Op.Add(KEY, 1))), _ -> {});
+    store.simulation.runFor(Duration.ofMillis(30));
+    assertThat(store.probe()).isZero();
+    store.simulation.runFor(Duration.ofMillis(900));
+    assertThat(store.probe()).isZero();
+    store.simulation.runFor(Duration.ofMillis(200));
+    assertThat(store.probe()).isEqualTo(Shard.NO_LEADER);
+    store.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(store.probe()).isZero();
+  }
+
   private static SimulatedStore store(int shards) {
     return new SimulatedStore(shards, Map.of(), Settings.production(RETENTION));
   }

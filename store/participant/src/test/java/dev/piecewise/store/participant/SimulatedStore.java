@@ -131,6 +131,13 @@ final class SimulatedStore implements Machine<Object> {
     return run(Part.of(ops));
   }
 
+  /** Who the first shard says that its leader is. */
+  int probe() {
+    send(0, new Shard.Probe(SELF));
+    simulation.runFor(Duration.ofMillis(10));
+    return ((Shard.Leader) otherReplies.removeLast()).leader();
+  }
+
   void beginScan(long cursor, int limit) {
     send(0, new Shard.Scan(nextAttempt(), cursor, limit, SELF));
   }

@@ -131,7 +131,7 @@ public final class Shard {
 
   /**
    * The replica on {@code node} thinks that {@code leader} leads. It answers every request that way
-   * unless it leads. A shard without a majority soon says {@link #NO_LEADER}.
+   * unless it leads. A shard that cannot commit soon says {@link #NO_LEADER}.
    */
   public record Leader(int shard, int node, int leader) implements Hint {}
 
