@@ -163,7 +163,9 @@ final class AdmissionControl {
 
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
   boolean isPastDeadline(OpenRequest open, int ticks) {
-    return ticks >= limits.shedding().answerTicks() && shed.include(open.request.client());
+    // It may take a check of the stamp, a lookup and a vote. With less time none could ever end.
+    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks()
+        && shed.include(open.request.client());
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */

@@ -133,13 +133,16 @@ final class Jobs {
     }
   }
 
-  /** After a refusal or a look for a twin, the shard's real work is still to come. */
+  /**
+   * After a refusal, or a look for a twin that finds none, the shard's real work is still to come.
+   */
   private void tellAdmission(Job job, Shard.Voted voted, Context context) {
     if (voted.vote() instanceof Vote.Known
         && job.open.request.command() instanceof Command.RunOnce) {
       admission.metResend();
     }
-    if (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary()) {
+    if (voted.vote() instanceof Vote.Known
+        || (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary())) {
       admission.voted(
           job.open, voted.slot(), job.askedAtMillis, job.round instanceof Ballot, context);
     }

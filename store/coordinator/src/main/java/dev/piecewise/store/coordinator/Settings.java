@@ -68,7 +68,7 @@ public record Settings(
    * @param longTicksWithResends the same while clients are resending, which makes any wait costly
    * @param waitTicks how long a request may wait for admission while its client is shed
    * @param answerTicks after how long a read or a transaction with an id is then answered, though
-   *     it has not ended
+   *     it has not ended. Three times the shards' usual delay is added
    * @param calmTicks for how long nothing must be refused before a client is no longer shed
    */
   public record Shedding(

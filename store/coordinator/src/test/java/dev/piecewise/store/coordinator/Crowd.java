@@ -4,6 +4,8 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
@@ -68,6 +70,10 @@ final class Crowd {
   static final class Stream {
     double perSecond;
     int keptOpen;
+
+    /** Whether it sends ids that have committed already. */
+    boolean resends;
+
     final List<Long> served = new ArrayList<>();
     final List<Long> refused = new ArrayList<>();
 
@@ -154,7 +160,11 @@ final class Crowd {
       Rig rig =
           stream.connectedTo != null ? stream.connectedTo : rigs.get(random.nextInt(COORDINATORS));
       boolean patient = stream.keptOpen > 0 && stream.connectedTo == null;
-      rig.tell(new Store.Request(client, tags, new Command.Run(ops), patient));
+      Command command =
+          stream.resends
+              ? new Command.RunOnce(ops.getFirst().key(), Command.RunOnce.NO_DEADLINE, ops)
+              : new Command.Run(ops);
+      rig.tell(new Store.Request(client, tags, command, patient));
     }
   }
 
@@ -166,6 +176,10 @@ final class Crowd {
       }
     } else if (request instanceof Shard.Probe) {
       reply(rig, work(shard, 0), new Shard.Leader(shard, shard, shard));
+    } else if (request instanceof Shard.Read read) {
+      replyKnown(rig, shard, read.attempt(), read.part());
+    } else if (request instanceof Shard.Prepare prepare && prepare.part().claim().isPresent()) {
+      replyKnown(rig, shard, prepare.attempt(), prepare.part());
     } else if (request instanceof Shard.Prepare prepare) {
       lockFreeAt[shard] = Math.max(lockFreeAt[shard], (double) nowMillis) + lockMillis[shard];
       double doneMillis = Math.max(work(shard, workMillis[shard]), lockFreeAt[shard]);
@@ -175,6 +189,11 @@ final class Crowd {
           doneMillis + syncMillis,
           new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
     }
+  }
+
+  private void replyKnown(Rig rig, int shard, Attempt attempt, Part part) {
+    var known = new Vote.Known(part.claim().orElseThrow().outcome());
+    reply(rig, work(shard, workMillis[shard]), new Shard.Voted(attempt, part.slot(), known));
   }
 
   private double work(int shard, double millis) {

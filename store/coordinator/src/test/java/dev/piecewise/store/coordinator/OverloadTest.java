@@ -151,6 +151,21 @@ class OverloadTest {
     assertThat(percentile(users.served, 99)).isLessThan(80);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void clientsThatAreShedForResendingAreAnsweredOverSlowLinksToo(int firstLatencyMillis) {
+    crowd.latencyMillis = firstLatencyMillis;
+    Stream resenders = crowd.spreadFrom(0);
+    resenders.resends = true;
+    resenders.perSecond = 3 * CAPACITY;
+    crowd.run(2);
+    crowd.latencyMillis = 60;
+    crowd.run(5);
+    crowd.run(1);
+    assertThat(resenders.refused.size()).isPositive();
+    assertThat(resenders.served.size()).isGreaterThan(CAPACITY / 10);
+  }
+
   private Stream running(double perSecond) {
     Stream stream = crowd.spreadFrom(0);
     stream.perSecond = perSecond;
