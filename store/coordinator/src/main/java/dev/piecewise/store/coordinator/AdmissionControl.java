@@ -55,6 +55,9 @@ final class AdmissionControl {
   /** Those of them that may have room. */
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
+  /** How many requests each client has in the queues, if any. */
+  private final Map<Ref<?>, Integer> waitingByClient = new HashMap<>();
+
   private int admittedWeight;
   private int waitingWeight;
 
@@ -290,13 +293,19 @@ final class AdmissionControl {
     }
     context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
     waitingWeight += open.weight;
+    waitingByClient.merge(open.request.client(), 1, Integer::sum);
     queue.add(open);
   }
 
   private OpenRequest dequeue(AdmissionQueue queue) {
     OpenRequest open = queue.next();
-    waitingWeight -= open.weight;
+    stopWaiting(open);
     return open;
+  }
+
+  private void stopWaiting(OpenRequest open) {
+    waitingWeight -= open.weight;
+    waitingByClient.compute(open.request.client(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   private List<AdmissionQueue> shardsOf(OpenRequest open) {
@@ -328,10 +337,11 @@ final class AdmissionControl {
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
         waitingWeight,
+        waitingByClient.size(),
         clientsResend(),
         shed,
         open -> {
-          waitingWeight -= open.weight;
+          stopWaiting(open);
           refuse(open, why, context);
         });
   }

@@ -47,6 +47,9 @@ final class AdmissionQueue {
   /** The greatest length that counted as growth, or 0 while the wait is short. */
   private int peakLength;
 
+  /** The most clients that have waited at once while the wait was long. */
+  private int peakClients;
+
   private int peakTick;
 
   /** How often it has grown beyond its peak, with no long gap. */
@@ -92,13 +95,19 @@ final class AdmissionQueue {
    * Hands over the requests that have waited for too long.
    *
    * @param length that of all the coordinator's queues together, since a bulk load moves among them
+   * @param clients how many have a request in any of them
    */
-  void tick(int length, boolean clientsResend, ShedClients shed, Consumer<OpenRequest> refuse) {
+  void tick(
+      int length,
+      int clients,
+      boolean clientsResend,
+      ShedClients shed,
+      Consumer<OpenRequest> refuse) {
     if (isEmpty()) {
       return;
     }
     if (servedAtTick == ticks++) {
-      shedIfOverloaded(length, clientsResend, shed);
+      shedIfOverloaded(length, clients, clientsResend, shed);
     }
     // A queue that moves is worth waiting in, however long it is.
     boolean stuck = ticks - servedAtTick >= patienceTicks;
@@ -120,9 +129,9 @@ final class AdmissionQueue {
   /**
    * With resends, one growth of a long queue is overload. So is twice the long wait, since a queue
    * stops growing when every connection has all the calls open that it may. Without them it takes
-   * several growths, since a second bulk load causes one too.
+   * several growths, since a bulk load that is heavier than the others causes one too.
    */
-  private void shedIfOverloaded(int length, boolean clientsResend, ShedClients shed) {
+  private void shedIfOverloaded(int length, int clients, boolean clientsResend, ShedClients shed) {
     int longTicks = clientsResend ? shedding.longTicksWithResends() : shedding.longTicks();
     int longestWait = 0;
 
@@ -141,11 +150,22 @@ final class AdmissionQueue {
       peakLength = 0;
       return;
     }
+    noteClients(clients);
     noteLength(length);
     if (clientsResend
         ? growths > 0 || longestWait >= 2 * longTicks
         : growths >= GROWTHS_IN_OVERLOAD) {
       late.forEach(shed::add);
+    }
+  }
+
+  /** A loader that joins brings a queue as long as the others', and that is no growth. */
+  private void noteClients(int clients) {
+    if (peakLength == 0) {
+      peakClients = clients;
+    } else if (clients > peakClients) {
+      peakLength = (int) ((long) peakLength * clients / peakClients);
+      peakClients = clients;
     }
   }
 

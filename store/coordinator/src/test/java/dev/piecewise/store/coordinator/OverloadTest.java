@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -116,6 +117,18 @@ class OverloadTest {
     loaders.addAll(crowd.loadingConnections(2_048));
     crowd.run(5);
     assertThat(loaders).allMatch(loader -> loader.refused.isEmpty() && !loader.served.isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0.5", "5, 0.2", "8, 0.2", "8, 0.4"})
+  void loadersThatJoinOneAfterAnotherAreNoOverload(int count, double secondsApart) {
+    var loaders = new ArrayList<Stream>();
+    for (int joined = 1; joined <= count; joined++) {
+      loaders.addAll(crowd.loadingConnections(2_048));
+      crowd.run(joined < count ? secondsApart : 5);
+      assertThat(loaders).allMatch(loader -> loader.refused.isEmpty());
+    }
+    assertThat(loaders).allMatch(loader -> !loader.served.isEmpty());
   }
 
   @Test
