@@ -136,6 +136,20 @@ final class Decisions {
     askFellows(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
   }
 
+  /**
+   * A coordinator that has sent its decision asks for no results again. The vote itself may have to
+   * stay for long, since none is deleted while any shard is out.
+   */
+  void dropResults(Attempt attempt, Context context) {
+    if (holders.containsKey(attempt)) {
+      Vote vote = desk.workspace.vote(attempt).orElseThrow();
+      if (vote.showsValues() && vote.resultBytes() > Stored.OVERHEAD_BYTES) {
+        context.mark("dropped the results of a decided vote");
+        desk.workspace.put(RowKeys.vote(attempt), new Stored.Abridged());
+      }
+    }
+  }
+
   void decide(Attempt attempt, boolean commit, Context context) {
     Holder holder = holders.remove(attempt);
     if (holder == null) {

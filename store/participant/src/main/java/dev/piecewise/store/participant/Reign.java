@@ -125,6 +125,7 @@ final class Reign {
       }
       case Shard.Decide decide -> {
         voting.abandon(decide.attempt());
+        decisions.dropResults(decide.attempt(), context);
         decisions.decide(decide.attempt(), decide.commit(), context);
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {

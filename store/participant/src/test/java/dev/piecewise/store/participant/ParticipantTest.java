@@ -114,6 +114,17 @@ class ParticipantTest {
     assertThat(store.probe()).isZero();
   }
 
+  @Test
+  void whatWasReadAcrossShardsIsNotKeptWithItsVote() {
+    SimulatedStore store = store(2);
+    store.run(new Op.Set(KEY, Bytes.wrap(new byte[60_000])));
+    store.transact(List.of(Part.of(new Op.Get(KEY)), Part.of(new Op.Get(KEY_ELSEWHERE))), _ -> {});
+    store.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(store.tables.getFirst().rows.tailMap(RowKeys.votesFrom(0)).values())
+        .hasSize(2)
+        .allMatch(vote -> ((Stored) vote).approximateBytes() < 100);
+  }
+
   private static SimulatedStore store(int shards) {
     return new SimulatedStore(shards, Map.of(), Settings.production(RETENTION));
   }
