@@ -2,9 +2,8 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Sha256;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,9 +16,6 @@ final class Fingerprint {
 
   /** The most that an operation takes beyond its key and value. */
   private static final int FRAME_BYTES = 1 + 3 * Long.BYTES;
-
-  /** Only ever cloned, which is far cheaper than finding a provider. */
-  private static final MessageDigest PRISTINE = sha256();
 
   private final ByteBuffer text;
 
@@ -36,17 +32,8 @@ final class Fingerprint {
     for (Op op : ops) {
       fingerprint.kindAndArguments(op).bytes(op.key());
     }
-    return Bytes.wrap(Arrays.copyOf(fingerprint.digest(), BYTES));
-  }
-
-  private byte[] digest() {
-    try {
-      var digest = (MessageDigest) PRISTINE.clone();
-      digest.update(text.array(), 0, text.position());
-      return digest.digest();
-    } catch (CloneNotSupportedException impossible) {
-      throw new AssertionError("the JDK's digests can be cloned", impossible);
-    }
+    byte[] digest = Sha256.of(fingerprint.text.array(), fingerprint.text.position());
+    return Bytes.wrap(Arrays.copyOf(digest, BYTES));
   }
 
   private Fingerprint kindAndArguments(Op op) {
@@ -83,13 +70,5 @@ final class Fingerprint {
     number(bytes.length());
     text.put(bytes.unwrap());
     return this;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new AssertionError("every JDK has SHA-256", impossible);
-    }
   }
 }

@@ -148,6 +148,11 @@ public final class RowKeys {
     return row.at(0) >= BODY && row.at(0) <= ID;
   }
 
+  static long cursorIn(Bytes row) {
+    int hash = ByteBuffer.wrap(row.unwrap()).getInt(1 + Short.BYTES);
+    return Cursors.startOf(slotIn(row)) | Integer.toUnsignedLong(hash);
+  }
+
   static int slotIn(Bytes row) {
     return (row.at(1) << Byte.SIZE) | row.at(2);
   }

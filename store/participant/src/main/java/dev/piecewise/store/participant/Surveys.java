@@ -21,6 +21,9 @@ final class Surveys {
   /** Surveys are rare and heavy, so they have a small bound of their own. */
   private static final int MOST_AT_ONCE = 64;
 
+  /** A scan that meets more is not answered, since its page would not fit in memory. */
+  private static final int MOST_KEYS_OF_A_CURSOR = 4_096;
+
   private final Desk desk;
   private final Decisions decisions;
   private final int pageRows;
@@ -83,15 +86,19 @@ final class Surveys {
       return;
     }
     long next =
-        rows.size() > page.rows() ? Math.min(Cursors.of(keyIn(rows.getLast())), end()) : end();
+        rows.size() > page.rows() ? Math.min(RowKeys.cursorIn(rows.getLast().key()), end()) : end();
     if (next == scan.cursor()) {
       // More keys share one cursor than fit a page, and a page cannot end among them.
-      ask(new Page(scan, 2 * page.rows()), context);
+      if (2 * page.rows() <= MOST_KEYS_OF_A_CURSOR) {
+        ask(new Page(scan, 2 * page.rows()), context);
+      } else {
+        context.mark("refused a crowded cursor");
+      }
       return;
     }
     var keys = new ArrayList<Bytes>();
     for (Disk.Row row : rows) {
-      if (((Stored.Data) row.value()).cell().isPresent() && Cursors.of(keyIn(row)) < next) {
+      if (((Stored.Data) row.value()).cell().isPresent() && RowKeys.cursorIn(row.key()) < next) {
         keys.add(keyIn(row));
       }
     }

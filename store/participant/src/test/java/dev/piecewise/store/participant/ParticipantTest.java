@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Cursors;
@@ -54,7 +55,7 @@ class ParticipantTest {
   void aScanFindsEachKeyOnceEvenIfMoreShareACursorThanFitAPage() {
     SimulatedStore store = store(1);
     var keys = new ArrayList<>(keys(50));
-    keys.addAll(List.of(Bytes.of("{t}bqvryp"), Bytes.of("{t}otvpdc")));
+    keys.addAll(List.of(Bytes.of("{t}14995"), Bytes.of("{t}52733")));
     assertThat(Cursors.of(keys.get(50))).isEqualTo(Cursors.of(keys.get(51)));
     keys.forEach(key -> store.run(new Op.Set(key, key)));
     store.run(new Op.Delete(keys.removeFirst()));
@@ -66,6 +67,23 @@ class ParticipantTest {
       cursor = page.next();
     }
     assertThat(found).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void keysThatCollideUnderACheapHashDoNotShareACursor() {
+    assertThat(Cursors.of(Bytes.of("{t}bqvryp"))).isNotEqualTo(Cursors.of(Bytes.of("{t}otvpdc")));
+  }
+
+  @Test
+  void aScanNeverLoadsAllOfAGreatCrowdOfKeysWithOneCursor() {
+    SimulatedStore store = store(1);
+    SteadyTable table = store.tables.getFirst();
+    var data = new Stored.Data(Cell.ABSENT.holding(KEY));
+    keys(50_000).forEach(key -> table.rows.put(RowKeys.dataFrom(0).concat(key), data));
+    store.beginScan(0, 1_000);
+    store.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(table.mostBytesInAnswer).isLessThan(5_000L * data.approximateBytes());
+    assertThat(store.run(new Op.Add(KEY, 1))).isInstanceOf(Vote.Yes.class);
   }
 
   @Test
