@@ -51,7 +51,7 @@ public final class FrontDoor implements AutoCloseable {
     this.node = node;
     this.coordinators = List.copyOf(coordinators);
     this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
-    var table = new CommandTable(settings.allowFlush());
+    var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
     this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()
@@ -132,7 +132,7 @@ public final class FrontDoor implements AutoCloseable {
   private void overflow(Channel client) {
     if (overflowing.tryAcquire()) {
       client.closeFuture().addListener(_ -> overflowing.release());
-      client.pipeline().addLast(new OverflowConnection(shared.admin()));
+      client.pipeline().addLast(new OverflowConnection(shared));
     } else {
       OverflowConnection.refuse(client);
     }

@@ -53,7 +53,13 @@ final class Doorstep implements AutoCloseable {
             node,
             List.of(COORDINATOR),
             new DoorSettings(
-                ANY_PORT, false, LONGEST_WAIT, Doorstep::admin, maxClients, clientMemoryBytes));
+                ANY_PORT,
+                false,
+                LONGEST_WAIT,
+                Bytes.of("token")::equals,
+                Doorstep::admin,
+                maxClients,
+                clientMemoryBytes));
   }
 
   Client connect() throws IOException {
