@@ -20,3 +20,6 @@ model explained the run by forgetting the id before the first of them.
 **Cost.** Such a resend takes one more round trip and one write on the id's shard. A claim has one more field.
 
 **What remains.** A new deadline that reaches the id's shard only after the id has been forgotten cannot be told from a new id, unless ids are kept for ever.
+
+**Traces.** The new fields of a claim and of a request show in older traces. Four were found again with their bugs planted. `declines-starve-a-credit` did not
+recur in 100,000 runs, so it got the two fields by hand, and a new checksum. Its bug still shows when it is planted.
