@@ -55,6 +55,9 @@ final class AdmissionControl {
   /** Those of them that may have room. */
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
+  /** How many requests each client has in the queues, if any. */
+  private final Map<Ref<?>, Integer> waitingByClient = new HashMap<>();
+
   private int admittedWeight;
   private int waitingWeight;
 
@@ -182,7 +185,9 @@ final class AdmissionControl {
 
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
   boolean isPastDeadline(OpenRequest open, int ticks) {
-    return ticks >= limits.shedding().answerTicks() && shed.include(open.request.client());
+    // It may take a check of the stamp, a lookup and a vote. With less time none could ever end.
+    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks()
+        && shed.include(open.request.client());
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
@@ -307,13 +312,19 @@ final class AdmissionControl {
     }
     context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
     waitingWeight += open.weight;
+    waitingByClient.merge(open.request.client(), 1, Integer::sum);
     queue.add(open);
   }
 
   private OpenRequest dequeue(AdmissionQueue queue) {
     OpenRequest open = queue.next();
-    waitingWeight -= open.weight;
+    stopWaiting(open);
     return open;
+  }
+
+  private void stopWaiting(OpenRequest open) {
+    waitingWeight -= open.weight;
+    waitingByClient.compute(open.request.client(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   private List<AdmissionQueue> shardsOf(OpenRequest open) {
@@ -345,10 +356,11 @@ final class AdmissionControl {
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
         waitingWeight,
+        waitingByClient.size(),
         clientsResend(),
         shed,
         open -> {
-          waitingWeight -= open.weight;
+          stopWaiting(open);
           refuse(open, why, context);
         });
   }

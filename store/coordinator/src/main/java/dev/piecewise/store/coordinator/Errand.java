@@ -11,7 +11,7 @@ interface Errand {
   static Errand of(Command command, Settings settings) {
     return switch (command) {
       case Command.Run run -> new Plain(run.ops());
-      case Command.RunOnce once -> new Once(once);
+      case Command.RunOnce once -> new Once(once, settings.retention());
       case Command.Status status -> new Once.Status(status.id());
       case Command.Scan scan -> new Sweeps.Scan(scan, settings.pageKeys());
       case Command.CountKeys _ -> new Sweeps.Count();
@@ -24,6 +24,11 @@ interface Errand {
 
   /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
   Optional<Answer> learn(Shard.Reply reply);
+
+  /** Whether it has waited for too long to begin another round. */
+  default boolean isStale(Context context) {
+    return false;
+  }
 
   /** Advice: a copy of this request may be under way elsewhere. */
   default void expectTwin() {}

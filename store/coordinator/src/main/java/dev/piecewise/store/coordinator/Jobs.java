@@ -75,6 +75,12 @@ final class Jobs {
     }
     Question question = job.errand.ask(context);
     Attempt attempt = attempts.next(context);
+    // If the node is paused after this, the attempt's stamp is old by then, and shards refuse it.
+    if (job.errand.isStale(context)) {
+      context.mark("refused: waited for too long");
+      giveUp(job, false, context);
+      return;
+    }
     Round round = Round.of(question, attempt, job.age, routes.map(), context.self(Shard.CLIENT));
     List<Round.Call> calls = round.unanswered();
     for (Round.Call call : calls) {
@@ -131,13 +137,16 @@ final class Jobs {
     }
   }
 
-  /** After a refusal or a look for a twin, the shard's real work is still to come. */
+  /**
+   * After a refusal, or a look for a twin that finds none, the shard's real work is still to come.
+   */
   private void tellAdmission(Job job, Shard.Voted voted, Context context) {
     if (voted.vote() instanceof Vote.Known
         && job.open.request.command() instanceof Command.RunOnce) {
       admission.metResend();
     }
-    if (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary()) {
+    if (voted.vote() instanceof Vote.Known
+        || (!(voted.vote() instanceof Vote.Refused) && !job.errand.isWary())) {
       admission.voted(
           job.open, voted.slot(), job.askedAtMillis, job.round instanceof Ballot, context);
     }
@@ -152,12 +161,12 @@ final class Jobs {
         && (resultBytes > settings.admission().resultBytes()
             || !context.tryToReserve(Coordinator.RESULT_MEMORY, more))) {
       context.mark("dropped a round that read too much");
-      giveUp(job, endRound(job).mayWrite(), context);
+      giveUp(job, endRound(job, context).mayWrite(), context);
     }
   }
 
   private void conclude(Job job, Shard.Reply reply, Context context) {
-    Round round = endRound(job);
+    Round round = endRound(job, context);
     boolean mayHaveWritten = round.mayWrite();
     if (reply instanceof Shard.Forgotten && mayHaveWritten) {
       context.mark("attempt forgotten");
@@ -209,7 +218,7 @@ final class Jobs {
 
     int overdueTicks = job.ticks - settings.patienceTicks();
     if (overdueTicks >= (job.round.mayWrite() ? settings.withdrawTicks() : 0)) {
-      giveUp(job, endRound(job).mayWrite(), context);
+      giveUp(job, endRound(job, context).mayWrite(), context);
     } else if (overdueTicks == 0) {
       withdraw(job, context);
     } else if (job.roundTicks >= settings.quietTicks() + 2 * admission.delayTicks()) {
@@ -283,7 +292,7 @@ final class Jobs {
       if (job.round instanceof Ballot) {
         send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
       } else if (wasSplit(calls.getFirst().slot(), former)) {
-        endRound(job);
+        endRound(job, context);
         start(job, context);
       }
     }
@@ -334,9 +343,10 @@ final class Jobs {
     return route.isOpen() || route.isDown();
   }
 
-  private Round endRound(Job job) {
+  private Round endRound(Job job, Context context) {
     Round round = job.round;
     running.remove(round.attempt().number());
+    round.drop(routes, context);
     job.round = null;
     resultBytes -= job.resultBytes;
     job.resultBytes = 0;

@@ -9,27 +9,36 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A transaction with an id. Every attempt claims the id, so at most one commits. A decline is
  * answered only after a second attempt has put it on record: until then, a copy of the request
- * elsewhere may still commit. For the same reason {@code Expired} is only ever the word of the id's
- * shard. The coordinator's own clock decides no more than when to ask for it.
+ * elsewhere may still commit. For the same reason {@code Expired} and {@code TooFar} are only ever
+ * the word of the id's shard. The coordinator's own clock decides no more than when to ask for it.
+ *
+ * <p>A resend whose deadline is later than the one on record is answered only after it has put its
+ * own there. Otherwise the id could be forgotten while the resend would still be accepted.
  */
 final class Once implements Errand {
   private final RunOnce transaction;
+  private final long retentionMillis;
 
   /** What the next claim would put on record. */
   private Outcome proposed;
 
+  /** Whether {@link #proposed} has been on record, so that only its deadline is new. */
+  private boolean renewing;
+
   /** Whether the last question asked for the deadline to expire. */
   private boolean late;
 
-  /**
-   * Whether the id's shard has kept the deadline open, so that this clock is not to be believed.
-   */
+  /** Whether the last question asked if the deadline has come within the retention time. */
+  private boolean early;
+
+  /** Whether the id's shard has judged the deadline, so that this clock no longer matters. */
   private boolean overruled;
 
   /**
@@ -38,8 +47,9 @@ final class Once implements Errand {
    */
   private boolean wary;
 
-  Once(RunOnce transaction) {
+  Once(RunOnce transaction, Duration retention) {
     this.transaction = transaction;
+    this.retentionMillis = retention.toMillis();
     this.proposed =
         new Outcome(
             Fingerprint.of(transaction.ops()), transaction.untilMillis(), Outcome.COMMITTED);
@@ -47,19 +57,35 @@ final class Once implements Errand {
 
   @Override
   public Question ask(Context context) {
-    var claim = new Claim(transaction.id(), proposed);
-    late =
-        !overruled
-            && transaction.untilMillis() != RunOnce.NO_DEADLINE
-            && context.clockMillis() > transaction.untilMillis();
+    var claim = new Claim(transaction.id(), proposed, renewing);
+    long until = transaction.untilMillis();
+    if (!overruled && !renewing && until != RunOnce.NO_DEADLINE) {
+      long now = context.clockMillis();
+      late = now > until;
+      early = now + retentionMillis < until;
+    } else {
+      late = false;
+      early = false;
+    }
     if (late) {
       return new Question.Expire(claim);
+    }
+    if (early) {
+      // The deadline is near enough once the moment just before its retention time has expired.
+      Outcome probe = proposed.until(until - retentionMillis - 1);
+      return new Question.Expire(new Claim(transaction.id(), probe));
     }
     if (wary) {
       return new Question.LookUp(claim);
     }
-    boolean declining = proposed.declinedAt() != Outcome.COMMITTED;
-    return new Question.Commit(Optional.of(claim), declining ? List.of() : transaction.ops());
+    boolean runs = !renewing && proposed.declinedAt() == Outcome.COMMITTED;
+    return new Question.Commit(Optional.of(claim), runs ? transaction.ops() : List.of());
+  }
+
+  @Override
+  public boolean isStale(Context context) {
+    return transaction.staleAtMillis() != RunOnce.NEVER_STALE
+        && context.clockMillis() >= transaction.staleAtMillis();
   }
 
   @Override
@@ -78,20 +104,33 @@ final class Once implements Errand {
     wary = false;
     overruled |= late;
     return switch (((Shard.Voted) reply).vote()) {
+      case Vote.Yes _ when early -> Optional.of(new Answer.TooFar(retentionMillis));
+      case Vote.Expired _ when early -> {
+        overruled = true;
+        yield Optional.empty();
+      }
       case Vote.Yes _ when lookedFirst -> Optional.empty();
       case Vote.Yes _ -> Optional.of(answer(proposed));
       case Vote.Declined declined -> {
         proposed = new Outcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
         yield Optional.empty();
       }
-      case Vote.Known(Outcome known) ->
-          Optional.of(
-              known.fingerprint().equals(proposed.fingerprint())
-                  ? answer(known)
-                  : new Answer.IdReused());
+      case Vote.Known(Outcome known) -> meet(known);
       case Vote.Expired _ -> Optional.of(new Answer.Expired());
       case Vote.Refused _ -> Optional.empty();
     };
+  }
+
+  private Optional<Answer> meet(Outcome known) {
+    if (!known.fingerprint().equals(proposed.fingerprint())) {
+      return Optional.of(new Answer.IdReused());
+    }
+    if (known.covers(transaction.untilMillis())) {
+      return Optional.of(answer(known));
+    }
+    proposed = known.until(transaction.untilMillis());
+    renewing = true;
+    return Optional.empty();
   }
 
   private static Answer answer(Outcome outcome) {

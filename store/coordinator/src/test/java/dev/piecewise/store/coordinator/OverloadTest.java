@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -118,6 +119,18 @@ class OverloadTest {
     assertThat(loaders).allMatch(loader -> loader.refused.isEmpty() && !loader.served.isEmpty());
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 0.5", "5, 0.2", "8, 0.2", "8, 0.4"})
+  void loadersThatJoinOneAfterAnotherAreNoOverload(int count, double secondsApart) {
+    var loaders = new ArrayList<Stream>();
+    for (int joined = 1; joined <= count; joined++) {
+      loaders.addAll(crowd.loadingConnections(2_048));
+      crowd.run(joined < count ? secondsApart : 5);
+      assertThat(loaders).allMatch(loader -> loader.refused.isEmpty());
+    }
+    assertThat(loaders).allMatch(loader -> !loader.served.isEmpty());
+  }
+
   @Test
   void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
     Stream modest = running(CAPACITY / 10.0);
@@ -149,6 +162,21 @@ class OverloadTest {
     assertThat(users.refused.size()).isZero();
     crowd.run(1);
     assertThat(percentile(users.served, 99)).isLessThan(80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void clientsThatAreShedForResendingAreAnsweredOverSlowLinksToo(int firstLatencyMillis) {
+    crowd.latencyMillis = firstLatencyMillis;
+    Stream resenders = crowd.spreadFrom(0);
+    resenders.resends = true;
+    resenders.perSecond = 3 * CAPACITY;
+    crowd.run(2);
+    crowd.latencyMillis = 60;
+    crowd.run(5);
+    crowd.run(1);
+    assertThat(resenders.refused.size()).isPositive();
+    assertThat(resenders.served.size()).isGreaterThan(CAPACITY / 10);
   }
 
   private Stream running(double perSecond) {

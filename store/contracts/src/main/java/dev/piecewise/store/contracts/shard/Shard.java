@@ -54,6 +54,9 @@ public final class Shard {
   /**
    * Tells the decision, and is not answered. The sender promises that it has seen a {@link Vote.No}
    * or else the votes on all parts, and that {@code commit} is true exactly if all are yes.
+   *
+   * <p>It may also abort an attempt that cannot write, because no part does or one has declined, if
+   * it makes no more use of that attempt's votes.
    */
   public record Decide(Attempt attempt, boolean commit) implements Request {}
 
@@ -128,7 +131,7 @@ public final class Shard {
 
   /**
    * The replica on {@code node} thinks that {@code leader} leads. It answers every request that way
-   * unless it leads. A shard without a majority soon says {@link #NO_LEADER}.
+   * unless it leads. A shard that cannot commit soon says {@link #NO_LEADER}.
    */
   public record Leader(int shard, int node, int leader) implements Hint {}
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node treats its clients.
  *
- * @param retention how long the outcomes of ids are kept
+ * @param longestWait after which a TXN that has not begun is refused
  * @param isOperatorToken judges the password of {@code AUTH operator}
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param clientMemoryBytes for the requests and replies of all clients together
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public record DoorSettings(
     InetSocketAddress address,
     boolean allowFlush,
-    Duration retention,
+    Duration longestWait,
     Predicate<Bytes> isOperatorToken,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
     int maxClients,
@@ -37,14 +37,14 @@ public record DoorSettings(
   public DoorSettings(
       InetSocketAddress address,
       boolean allowFlush,
-      Duration retention,
+      Duration longestWait,
       Predicate<Bytes> isOperatorToken,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       long clientMemoryBytes) {
     this(
         address,
         allowFlush,
-        retention,
+        longestWait,
         isOperatorToken,
         admin,
         clientsThatFit(),

@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replication;
@@ -204,7 +205,7 @@ public final class StoreNode implements AutoCloseable {
         new DoorSettings(
             address.resolve(),
             config.tuning().allowFlush(),
-            config.retention(),
+            Settings.longestWait(config.retention()),
             token::matches,
             admin::answer,
             wiring.clientMemoryBytes());

@@ -102,6 +102,7 @@ final class Wiring {
     var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
     var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
     var participant = dev.piecewise.store.participant.Settings.production(config.retention());
+    var coordinator = Settings.production().withRetention(config.retention());
     return List.of(
         bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
             .storing(Storage.SHARED_LOG)
@@ -114,7 +115,7 @@ final class Wiring {
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .drawingOn(Map.of(Participant.MEMORY, memory.shards))
             .placedWith("shard"),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production()))
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator))
             .drawingOn(
                 Map.of(
                     Coordinator.REQUEST_MEMORY,
