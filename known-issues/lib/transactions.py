@@ -1,0 +1,72 @@
+"""What the scripts about transactions add to cluster.py."""
+from cluster import *
+
+# A heap that starts small, so that scripts can run side by side. Its limit is the standard one.
+os.environ.setdefault("PIECEWISE_NODE_OPTIONS", "-Xms256m")
+
+SHOWS, GONE, UNDECIDED = 1, 0, 2
+
+
+def finish(code, summary):
+    print({SHOWS: "BUG", GONE: "OK", UNDECIDED: "COULD NOT TELL"}[code] + ": " + summary, flush=True)
+    sys.exit(code)
+
+
+def setup_failed(kind, error, trace):
+    import traceback
+    traceback.print_exception(kind, error, trace)
+    print("COULD NOT TELL: the script failed with %r" % error, flush=True)
+    atexit._run_exitfuncs()
+    os._exit(UNDECIDED)
+
+
+sys.excepthook = setup_failed
+
+
+def healthy(c):
+    if not c.wait(90): finish(UNDECIDED, "the cluster did not become healthy")
+    return c.status()
+
+
+def one_shard_apart(shards, *flags):
+    """Five nodes. The last shard is on nodes 0, 3 and 4, and every other on 0, 1 and 2. Returns the cluster and its status."""
+    c = Cluster(5, shards, "--no-balance", "--repair-after", 100000, *flags)
+    for shard in range(shards):
+        nodes = "0,3,4" if shard == shards - 1 else ",".join(str((shard + i) % 3) for i in range(3))
+        if c.verb("move", shard, "--to", nodes).returncode: finish(UNDECIDED, "a move failed")
+    return c, healthy(c)
+
+
+def keys_on(status, shard, count, prefix):
+    found = (k for i in range(10**7) if shard_of(status, k := "%s%d" % (prefix, i))["id"] == shard)
+    return [next(found) for _ in range(count)]
+
+
+def insist(client, *words):
+    """Only for commands that are safe to send again."""
+    for _ in range(40):
+        if not unsure(reply := client.call(*words)): return reply
+        time.sleep(.5)
+    finish(UNDECIDED, "no answer to %s: %s" % (words[0], reply))
+
+
+HANG = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+static void hang(void) { while (access(getenv("TRIGGER"), F_OK) == 0) usleep(100000); }
+int fdatasync(int fd) { hang(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fdatasync"))(fd); }
+int fsync(int fd) { hang(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fsync"))(fd); }
+"""
+
+
+def own_disk(c, node):
+    """Restarts the node with syncs that hang_disk can block. A frozen file system would outlive a script that is killed."""
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", c.root + "/hang.so", "-xc", "-", "-ldl"], input=HANG, text=True, check=True)
+    c.kill(node)
+    c.start(node, env={"LD_PRELOAD": c.root + "/hang.so", "TRIGGER": "%s/hang-%d" % (c.root, node)})
+    healthy(c)
+
+
+def hang_disk(c, node): open("%s/hang-%d" % (c.root, node), "w").close()
