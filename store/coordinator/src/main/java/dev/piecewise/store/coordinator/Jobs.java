@@ -59,6 +59,7 @@ final class Jobs {
   void admit(OpenRequest open, Context context) {
     Errand errand = Errand.of(open.request.command(), settings);
     if (admission.clientsResend()) {
+      context.mark("admitted while clients resend");
       errand.expectTwin();
     }
     start(new Job(open, errand, attempts.age(context)), context);

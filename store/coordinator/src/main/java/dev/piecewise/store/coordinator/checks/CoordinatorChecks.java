@@ -19,6 +19,7 @@ public final class CoordinatorChecks implements Suite {
   private static final String DECLINED = "answered Declined";
   private static final String TRY_AGAIN = "answered TryAgain";
   private static final String IN_DOUBT = "answered InDoubt";
+  private static final String ANSWERED_EARLY = "answered a shed client early";
 
   @Override
   public List<Check> checks() {
@@ -155,22 +156,35 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(
                 COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
             .search(Search.exhaustive(TIGHT.timers(1))),
+        Scene.small(Workload.smallBurst())
+            .with(Coordinators.QUEUEING_AND_SHEDDING)
+            .refinement("refines.admission.shedding")
+            .reachesMark(
+                COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
+            .reachesMark(ANSWERED_EARLY)
+            .search(Search.exhaustive(TIGHT.timers(1))),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)
             .safety("safety.crowded")
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .reachesMark("admitted while clients resend")
             .search(Search.deep(LOOSE, 1000, 400)),
+        Scene.large(Workload.burstBesideOthers())
+            .with(Coordinators.SHEDDING)
+            .refinement("refines.crowded")
+            .clockReadings(0, 10, 100, 500)
+            .reachesMark(
+                COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
+            .reachesMark(ANSWERED_EARLY)
+            .search(Search.deep(LOOSE, 500, 300)),
         Scene.large(Workload.burst())
             .with(Coordinators.SHEDDING)
             .refinement("refines.shedding")
             .clockReadings(0, 10, 100, 500)
-            .reachesMark(
-                COMMITTED,
-                "refused: too much work",
-                "refused: overload",
-                "answered a shed client early")
+            .reachesMark(COMMITTED, "refused: too much work", "refused: overload", ANSWERED_EARLY)
+            .reachesMark("waited for a slow shard", "refused: slow shard")
             .search(Search.deep(LOOSE, 1000, 200)),
         Scene.large(Workload.busyLedger())
             .with(Coordinators.CROWDED)

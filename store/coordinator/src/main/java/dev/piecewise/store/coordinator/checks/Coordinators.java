@@ -72,6 +72,19 @@ public final class Coordinators {
           1,
           9);
 
+  /** The same, but a client that finds no room is shed. */
+  static final Settings QUEUEING_AND_SHEDDING =
+      new Settings(
+          TICK,
+          new Settings.Admission(1, 1, 0, 1, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2)),
+          0,
+          1,
+          1,
+          1,
+          1,
+          1,
+          9);
+
   /** Has room for all that a check asks, and retries every conflict at once. */
   public static final Settings EAGER =
       new Settings(TICK, Settings.Admission.fixed(64), 1_000, 1, 1, 3, 5, 2, 2);

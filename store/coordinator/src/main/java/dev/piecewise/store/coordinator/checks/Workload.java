@@ -91,6 +91,21 @@ record Workload(
     return new Workload(4, true, List.of(List.of(first, run(new Op.Get(B)), second, first, AUDIT)));
   }
 
+  /** A client that is shed, beside two that ask for too little to be. One has the same id. */
+  static Workload burstBesideOthers() {
+    Command first = once("{a}1", RunOnce.NO_DEADLINE, transfer(B, A, 1));
+    Command second = once("{b}2", RunOnce.NO_DEADLINE, transfer(B, C, 2));
+    return new Workload(
+        3, true, List.of(List.of(first, second, first), List.of(first), List.of(AUDIT)));
+  }
+
+  /** One more than may run or wait. The first has an id, so it may be answered before it ends. */
+  static Workload smallBurst() {
+    Command first = once("{b}1", RunOnce.NO_DEADLINE, new Op.Add(B, 1));
+    Command increment = run(new Op.Increment(B, 1));
+    return new Workload(3, false, List.of(List.of(first, increment, increment)));
+  }
+
   static Workload oneTransfer() {
     return new Workload(1, true, List.of(List.of(pay(B, A, 1))));
   }
