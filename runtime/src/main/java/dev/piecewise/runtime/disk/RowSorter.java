@@ -56,7 +56,8 @@ public final class RowSorter {
 
   /** The folder is for scratch, and is the caller's to erase. */
   public RowSorter(Path folder, int bins, Codec codec) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    Folders.create(folder);
+    this.folder = folder;
     this.codec = codec;
     locks = Stream.generate(Object::new).limit(bins).toArray();
     RocksStore.loadLibrary(folder.toAbsolutePath());
@@ -113,7 +114,8 @@ public final class RowSorter {
     Path sorted = folder.resolve(bin + ".sorted");
     try (var file = FileChannel.open(unsorted(bin));
         var arena = Arena.ofConfined();
-        var tuning = new RocksOptions(new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO));
+        var tuning =
+            new RocksOptions(new RocksStore.Settings(1 << 20, 1 << 20, Duration.ZERO, ""));
         var options = new Options(tuning.database, tuning.familyOf(""));
         var environment = new EnvOptions();
         var writer = new SstFileWriter(environment, options)) {
