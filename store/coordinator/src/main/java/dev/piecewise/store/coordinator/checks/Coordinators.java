@@ -88,7 +88,8 @@ public final class Coordinators {
           1,
           1,
           1,
-          9);
+          9,
+          RETENTION);
 
   /** Has room for all that a check asks, and retries every conflict at once. */
   public static final Settings EAGER =

@@ -119,9 +119,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     if (unparsed.isEmpty() && mayParse()) {
-      parse(in);
+      parse(in, InputAge.ofLatestRead(channel));
     } else if (!saidGoodbye) {
-      unparsed.add(in);
+      unparsed.add(in, InputAge.ofLatestRead(channel));
       reportMemory();
     }
     channel.config().setAutoRead(wantsInput());
@@ -166,20 +166,20 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         restFor(0);
         return;
       }
-      ByteBuf chunk = unparsed.take();
-      bytes += chunk.readableBytes();
-      parse(chunk);
+      Unparsed.Chunk chunk = unparsed.take();
+      bytes += chunk.bytes().readableBytes();
+      parse(chunk.bytes(), chunk.since());
     }
   }
 
-  private void parse(ByteBuf in) {
+  private void parse(ByteBuf in, long since) {
     // A client that does not read is held back by its connection, and not given more to read.
     int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
     int refusals = 0;
     for (Request request; !saidGoodbye && (request = reader.next(in)) != null; ) {
       switch (request) {
         case Request.Words(List<Bytes> words) -> {
-          Parsed parsed = InputAge.stamp(shared.commands().parse(words), channel);
+          Parsed parsed = InputAge.stamp(shared.commands().parse(words), since, channel);
           if (backlog.shed(parsed, most)) {
             refusals++;
           } else {

@@ -59,13 +59,21 @@ final class InputAge extends ChannelInboundHandlerAdapter {
     this.inputSince = readUpTo;
   }
 
-  /** Tells a TXN that has just been read from a channel when it will have waited for too long. */
-  static Parsed stamp(Parsed request, Channel channel) {
+  /** No input of the channel's latest read came before this time. */
+  static long ofLatestRead(Channel channel) {
+    InputAge age = channel.pipeline().get(InputAge.class);
+    return age == null ? 0 : age.inputSince;
+  }
+
+  /**
+   * Tells a TXN when it will have waited for too long, given {@link #ofLatestRead} for its bytes.
+   */
+  static Parsed stamp(Parsed request, long since, Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
     if (age != null && request instanceof Call.Concurrent(Command.RunOnce transaction)) {
       // The wall clock is read first, so that a pause between the two readings counts.
       long wallMillis = System.currentTimeMillis();
-      long waited = age.uptime.getAsLong() - age.inputSince;
+      long waited = age.uptime.getAsLong() - since;
       return new Call.Concurrent(transaction.staleAt(wallMillis + age.longestWaitMillis - waited));
     }
     return request;

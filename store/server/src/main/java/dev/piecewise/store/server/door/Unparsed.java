@@ -12,13 +12,16 @@ import java.util.ArrayDeque;
 final class Unparsed {
   private static final int CHUNK_OVERHEAD_BYTES = 128;
 
-  private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+  /** What one read brought, none of which came before a time. */
+  record Chunk(ByteBuf bytes, long since) {}
+
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private long heldBytes;
 
   /** Takes a copy, so that nothing has to be released. */
-  void add(ByteBuf in) {
+  void add(ByteBuf in, long since) {
     byte[] chunk = ByteBufUtil.getBytes(in);
-    chunks.add(chunk);
+    chunks.add(new Chunk(Unpooled.wrappedBuffer(chunk), since));
     heldBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
   }
 
@@ -26,11 +29,11 @@ final class Unparsed {
     return chunks.isEmpty();
   }
 
-  /** What the oldest read brought. */
-  ByteBuf take() {
-    byte[] chunk = chunks.removeFirst();
-    heldBytes -= chunk.length + CHUNK_OVERHEAD_BYTES;
-    return Unpooled.wrappedBuffer(chunk);
+  /** The oldest. */
+  Chunk take() {
+    Chunk chunk = chunks.removeFirst();
+    heldBytes -= chunk.bytes().readableBytes() + CHUNK_OVERHEAD_BYTES;
+    return chunk;
   }
 
   long heldBytes() {

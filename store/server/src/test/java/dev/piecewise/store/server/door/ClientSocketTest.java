@@ -14,8 +14,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +32,7 @@ class ClientSocketTest {
 
   @BeforeEach
   void open() {
-    var commands = new CommandTable(false, Duration.ofHours(1), InstantSource.system());
+    var commands = new CommandTable(false);
     var shared =
         new ClientSocket.Shared(commands, clients, () -> false, _ -> new CompletableFuture<>());
     var session = new Session(clients.admit(channel), "test", clients);

@@ -88,7 +88,9 @@ class InputAgeTest {
   private static boolean readsStale(EmbeddedChannel from) {
     from.pipeline().fireChannelRead(Unpooled.buffer(8).writeByte(0));
     var call = new Call.Concurrent(new RunOnce(Bytes.of("t"), RunOnce.NO_DEADLINE, List.of()));
-    var stamped = (RunOnce) ((Call.Concurrent) InputAge.stamp(call, from)).command();
+    var stamped =
+        (RunOnce)
+            ((Call.Concurrent) InputAge.stamp(call, InputAge.ofLatestRead(from), from)).command();
     return stamped.staleAtMillis() <= System.currentTimeMillis();
   }
 
