@@ -38,6 +38,7 @@ class ConformanceTest {
   private static final Boundary BOUNDARY = new Boundary(DESK, List.of(DESK, GUESTS));
   private static final Ref<Object> DOOR = GUESTS.at(9);
   private static final String BELL = "ring";
+  private static final List<String> PACKAGES = List.of(Cloakroom.class.getPackageName());
 
   static final class Cloakroom implements SharedModel<Ask> {
     private final List<Integer> waiting = new ArrayList<>();
@@ -98,7 +99,7 @@ class ConformanceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNumberThatChangesIsAViolation(boolean searching) {
+  void aNumberThatChangesIsAViolation(boolean searching) throws IOException {
     searchIf(searching);
     visit(1, 0);
     visit(2, 1);
@@ -109,6 +110,7 @@ class ConformanceTest {
         .returns(6L, Finding::messages);
     visit(2, 0);
     assertThat(failure().detail()).contains("Told[guest=2, number=0]", "Told[guest=2, number=1]");
+    assertThat(Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES).violation()).isPresent();
   }
 
   @ParameterizedTest
@@ -167,6 +169,57 @@ class ConformanceTest {
     assertThat(Conformance.verdictOf(check())).isEqualTo(Verdict.FAIL);
   }
 
+  /** Looks ahead for ever, as for a step that outlasts the recording. */
+  static final class Patient implements Guide<Cloakroom> {
+    private final boolean leavesOpen;
+    private boolean ended;
+
+    Patient(boolean leavesOpen) {
+      this.leavesOpen = leavesOpen;
+    }
+
+    @Override
+    public void foreseeEnd() {
+      ended = true;
+    }
+
+    @Override
+    public boolean isReadyFor(Entry entry) {
+      return ended && leavesOpen;
+    }
+
+    @Override
+    public void explain(Entry sent, Steering<Cloakroom> room) {
+      new Usher(false).explain(sent, room);
+    }
+  }
+
+  @Test
+  void entriesThatAreNeverJudgedAreInconclusive() {
+    follower = shelves -> guided(shelves, new Patient(false));
+    visit(1, 0);
+    assertThat(Conformance.verdictOf(check())).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesThatWaitAreJudgedAtTheEnd(boolean gap) throws IOException {
+    follower = shelves -> guided(shelves, new Patient(true));
+    endsInGap = gap;
+    visit(1, 0);
+    assertThat(check().getFirst())
+        .returns(Verdict.PASS, Finding::verdict)
+        .returns(2L, Finding::messages);
+    visit(1, 1);
+    Entry wrong = recording.getLast();
+    for (int guest = 2; guest < 500; guest++) {
+      visit(guest, guest - 1);
+    }
+    Excerpt.Replayed replayed = Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES);
+    assertThat(replayed.violation().orElseThrow().entry()).isEqualTo(wrong);
+    assertThat(replayed.entries()).contains(wrong);
+  }
+
   @Test
   void aSmallExcerptReplaysAViolationWhoseCauseIsLongPast() throws IOException {
     for (int guest = 0; guest < 100_000; guest++) {
@@ -177,7 +230,7 @@ class ConformanceTest {
     Finding finding = failure();
     Path excerpt = finding.excerpt().orElseThrow();
     assertThat(Files.size(excerpt)).isLessThan(20_000);
-    Unexplained again = Excerpt.replay(excerpt).violation().orElseThrow();
+    Unexplained again = Excerpt.replay(excerpt, PACKAGES).violation().orElseThrow();
     assertThat(again.entry()).isEqualTo(recording.getLast());
     assertThat(finding.detail()).endsWith(again.getMessage()).contains("number=7");
   }
