@@ -20,7 +20,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   /** Forcing such a group could discard what it commits between our look and our order. */
   boolean mayRecoverByItself() {
     boolean mayElect =
-        isMajority(ReplicaLog::trusted) || logs.stream().anyMatch(ReplicaLog::elected);
+        isMajority(log -> log.trusted() && !log.incomplete())
+            || logs.stream().anyMatch(ReplicaLog::elected);
     return (mayElect && !hasLostItsTables()) || logs.stream().anyMatch(ReplicaLog::forcing);
   }
 
@@ -32,7 +33,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /** Whether a restart must give up entries that follow a gap. */
   boolean needsSalvage() {
-    return hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole);
+    return hasLostItsTables() || best().filter(log -> !log.whole()).isPresent();
   }
 
   /** The position up to which a replica has every command. */
@@ -54,11 +55,27 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
 
   /**
    * The replica that has most. That is the one that Raft would elect, unless a table has outlived
-   * its own log and is further on. If the latest tables are lost, it is the one that reaches
-   * furthest without a gap.
+   * its own log and is further on, or shows that the end of that log never committed. If the latest
+   * tables are lost, it is the one that reaches furthest without a gap.
    */
   Optional<ReplicaLog> best() {
-    if (needsSalvage()) {
+    List<ReplicaLog> exact = logs.stream().filter(log -> !isTorn(log)).toList();
+    Optional<ReplicaLog> furthest = furthest();
+    return furthest.filter(SurvivingReplicas::isTorn).isEmpty()
+        ? furthest
+        : new SurvivingReplicas(group, exact)
+            .furthest()
+            .filter(log -> reach(log) > 0)
+            .or(() -> furthest);
+  }
+
+  /** Whether it has copied rows that its log does not reach. Only the last resort may be such. */
+  private static boolean isTorn(ReplicaLog log) {
+    return reach(log) < log.exactFrom();
+  }
+
+  private Optional<ReplicaLog> furthest() {
+    if (hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole)) {
       return logs.stream().max(Comparator.comparing(SurvivingReplicas::reach));
     }
     List<ReplicaLog> whole = logs.stream().filter(ReplicaLog::whole).toList();
@@ -67,7 +84,10 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
         .map(
             byLog ->
                 whole.stream()
-                    .filter(log -> log.applied() > byLog.stored())
+                    .filter(
+                        log ->
+                            log.applied()
+                                > (byLog.contradicted() ? byLog.applied() : byLog.stored()))
                     .max(Comparator.comparing(ReplicaLog::applied))
                     .orElse(byLog));
   }
@@ -86,8 +106,11 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   }
 
   ForcedRecovery.Loss loss() {
-    if (!hasLostItsTables()
-        && isMajority(log -> log.whole() && !log.incomplete() && log.lastIndex() > 0)) {
+    if (best().filter(SurvivingReplicas::isTorn).isPresent()) {
+      return ForcedRecovery.Loss.PARTS_OF_WRITES;
+    } else if (!hasLostItsTables()
+        && isMajority(
+            log -> log.whole() && !isTorn(log) && !log.incomplete() && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;
     }
     return best()

@@ -113,6 +113,11 @@ public final class Participant implements Machine<Object> {
     return reign == null ? Optional.empty() : reign.servedSlots();
   }
 
+  /** Whether it leads a child that has no slots yet. */
+  public boolean awaitsSlots() {
+    return reign != null && reign.awaitsSlots();
+  }
+
   /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
   public boolean leads() {
     return reign != null;
@@ -178,6 +183,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
+      case Table.Torn _ -> reign.onTorn();
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
       case Table.MembersChanged changed -> reign.membersChanged(changed.epoch(), context);

@@ -7,10 +7,11 @@ import java.util.List;
  *
  * @param epoch that of its topology, or -1 if it has none
  * @param synced whether that topology is no older than its start
- * @param removed the nodes that have left the cluster
+ * @param removed the nodes that have left the cluster, and that its transport already excludes
  * @param heard the nodes that have lately spoken to this one
  * @param holders the nodes that may be given replicas
- * @param groups those that must have a leader, the directory among them
+ * @param groups those that must have a leader, the directory first
+ * @param splits those in which the parent has been told to hand its slots over
  * @param waiting empty, except in reply to the step {@code WAITING}
  */
 public record RecoveryState(
@@ -21,7 +22,15 @@ public record RecoveryState(
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
+    List<OpenSplit> splits,
     List<WaitingTransaction> waiting) {
+
+  /**
+   * A split whose end the topology does not show, and what this node knows of its child. Neither
+   * flag is set unless it leads that child.
+   */
+  public record OpenSplit(
+      int parent, int child, long epoch, boolean childServes, boolean childWaits) {}
 
   /**
    * An undecided transaction that needs the vote of a shard which is about to be forced.
@@ -42,10 +51,12 @@ public record RecoveryState(
    * How much one replica holds.
    *
    * @param incomplete whether its log is known to lack entries that it had, or that are committed
+   * @param contradicted whether some table holds a command that its log lacks
    * @param outgoing the previous voters, while its log is in a joint configuration
    * @param forgotten the position at the start of its log
    * @param stored the position at the end of its log
    * @param applied the position of its table
+   * @param exactFrom until its table reaches this position, some rows are ahead of the rest
    */
   public record ReplicaLog(
       int group,
@@ -55,6 +66,7 @@ public record RecoveryState(
       boolean leading,
       boolean trusted,
       boolean incomplete,
+      boolean contradicted,
       boolean forcing,
       List<Integer> voters,
       List<Integer> outgoing,
@@ -62,7 +74,8 @@ public record RecoveryState(
       long lastIndex,
       long forgotten,
       long stored,
-      long applied) {
+      long applied,
+      long exactFrom) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;
