@@ -31,3 +31,6 @@ salvage of the log needs room for its live rows. A salvage of the table reads al
 
 **What remains.** These still cost the whole store: a segment that is missing or cut short; the loss of a segment's first page, of its last block or of two blocks in a row; and more than
 one bad bit in a record of the manifest. Only a RocksDB for each replica would end the last.
+
+A node's copy of the topology is a disk of the log too. With a flipped bit in that copy on two nodes of three, the cluster healed. With one on all three it stayed unavailable, though the directory's own
+replicas were intact: a host with no topology starts no replica. No row is erased then, and mending any one node's log cures it in principle; that was not tried.
