@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +46,7 @@ class PacingTest {
     }
 
     assertThat(asked).isEqualTo(new Log.Open(rows));
-    assertThat(copier.rows()).isEqualTo(source.rows());
+    assertIsCopy(copier);
   }
 
   /** A slow disk makes its node drop chunks, so every attempt may be given up after a few. */
@@ -58,7 +59,7 @@ class PacingTest {
       said = takeOneChunk(copier, 5);
     }
     assertThat(said).containsExactly(new Log.Open(5));
-    assertThat(copier.rows()).isEqualTo(source.rows());
+    assertIsCopy(copier);
   }
 
   @Test
@@ -84,6 +85,13 @@ class PacingTest {
     takeOneChunk(other, 5);
     assertThat(other.receive(new Log.Fetch(0, 6)))
         .containsExactly(new Copying.Want(2, Bytes.EMPTY, 6));
+  }
+
+  /** A copy has its source's rows, and a note of the position that it was copied at. */
+  private void assertIsCopy(DrivenReplica copier) {
+    var expected = new TreeMap<>(source.rows());
+    expected.put(Table.END.concat(Bytes.of("copied")), expected.get(StoredTable.POSITION_KEY));
+    assertThat(copier.rows()).isEqualTo(expected);
   }
 
   private void fillWithChunks(int chunks) {
