@@ -8,7 +8,10 @@ unchanged code breaks "members run replicas", which counted as confirming any fa
 **Fix.** If the check has passed here, real machines use every class that has changed since, and the model uses none, the finding is `undecided` and the blame stays with the code.
 Only the same promise confirms. Another one is `undecided`, with its trace.
 
-**Tests.** `DriftTest.anotherBrokenPromiseConfirmsNothing` and `aModelIsNotBlamedIfOnlyRealCodeHasChanged`.
+Steering may also start a neighbour that the shortened trace left out. A real replica counts in an election only once its client has opened it, which the log model does not need,
+so the real log could not follow even its first election, and the model was called too loose.
+
+**Tests.** `StoreDriftTest.aTooStrictModelIsShownWhatRealCodeDoes` failed for that reason. `DriftTest.anotherBrokenPromiseConfirmsNothing` and `aModelIsNotBlamedIfOnlyRealCodeHasChanged`.
 
 **Cost.** Fewer failures are called confirmed. A model that was always too loose is not blamed when new code is the first to show it.
 

@@ -266,9 +266,9 @@ final class Attempt {
   /** How free the real piece is to take a step now: 0 if it is not its step. */
   private double leave(Ready step) {
     if (!change.isReal(step.target.part())) {
-      return 0;
+      return step.input instanceof Input.Start && script.leavesOut(step.input.machine()) ? 1 : 0;
     }
-    if (change.isReal(step.sender)) {
+    if (change.isReal(step.sender) || script.leavesOut(step.envelope().localSender())) {
       return 1;
     }
     return script.isReleased(step.envelope(), cursor)

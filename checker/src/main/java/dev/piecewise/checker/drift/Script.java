@@ -11,9 +11,11 @@ import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A run as it looks from outside one model: what everybody else did, and what they got from the
@@ -48,12 +50,19 @@ final class Script {
   private final Map<Envelope, Integer> releasedAt = new HashMap<>();
   private final Map<Envelope, Integer> lastAnsweredAt = new HashMap<>();
   private final Map<Envelope, Source> sent = new HashMap<>();
+  private final Set<Ref<?>> unstarted = new HashSet<>();
   private Source lastOfModel;
   private boolean endsInModel;
   private boolean endsInRequest;
 
   /** Runs the steps again in a world that still has the model. */
   Script(World world, List<Step> steps, Cast.Change change) {
+    for (Input input : world.possible()) {
+      if (input instanceof Input.Start
+          && steps.stream().map(Step::input).noneMatch(input::equals)) {
+        unstarted.add(input.machine());
+      }
+    }
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       Envelope envelope = envelopeOf(step.input());
@@ -112,6 +121,11 @@ final class Script {
       case Input.Duplicate(Envelope envelope) -> envelope;
       default -> null;
     };
+  }
+
+  /** Whether the run never starts this machine. The model did without it, but real code may not. */
+  boolean leavesOut(Ref<?> machine) {
+    return unstarted.contains(machine);
   }
 
   /** Whether the model had taken this message before a cue. */
