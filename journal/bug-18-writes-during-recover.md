@@ -1,13 +1,15 @@
-# B18. Writes are lost while `recover` runs, if a split was ending
+# Writes that were acknowledged during `recover` were lost
 
-**State: open.** An independent review found it at faa236d.
+**How it showed.** Two nodes were lost just as a split ended. The child's survivor had its slots, the parent's survivor did not know that it had given them up, and the topology showed the split as under way.
+The restarted parent served those slots until it was first inspected, and hundreds of writes that it acknowledged meanwhile were deleted with its stale rows.
 
-**How it shows.** Two of three nodes are lost just as a split ends, and the survivor has the child's last parcel but not the parent's bequest. Clients write while
-`recover` runs. Over a third of the writes that were acknowledged after the loss were gone afterwards.
+**Cause.** Only the topology stops a parent that has gone back, and only the parent could tell the directory that a split had ended.
 
-**Cause.** Parent and child both serve the child's slots until `Reconciler` first inspects the parent, which then deletes its rows. That time has no bound if `recover` is
-interrupted.
+**Fix.** `recover` restarts the child of such a split first. If the child owns its slots, the command reports the end of the split to the directory in the parent's place. It restarts the parent only once every survivor's topology shows
+that, or once the child is seen to have no slots. The parent is then fenced from its first moment, also if the command is interrupted. The rest is the ordinary repair of a split that a table has lost.
 
-**The test.** `known-issues/run B18` runs [writes-during-recover.py](../known-issues/scripts/writes-during-recover.py), which is expected to fail. It depends on a race.
+We did not make every restarted shard wait for reconciliation. That needs a durable mark in each table, and stops shards that have no split.
 
-**The fix left to try.** Let a forced shard with a split under way refuse clients until its first `Inspect` has heard from the child.
+**Test.** `RecoverTest.aParentThatHasForgottenItsSplitTakesNoWritesForItsChild`.
+
+**Cost.** Such a parent is restarted a few seconds later.

@@ -1,16 +1,16 @@
-# B22. A survivor that was in mid-copy dies at each `recover`
+# A survivor in the middle of a copy died at each `recover`
 
-**State: open.** An independent review found it at faa236d.
+**How it showed.** A node was copying a shard when the other two were lost. Its table had new balances beside old undecided transfers, so each `recover` killed it with a broken assertion. A large
+value could also differ from its outline.
 
-**How it shows.** A node with a sound disk is part-way through copying a snapshot when the other two replicas are lost. Its table has new balances beside old undecided
-transfers. Each `recover` kills it on the assertion "a yes stays true until it is decided". With large values, `GET` was once seen to give 100,000 bytes where `STRLEN`
-gave 2,000.
+**Cause.** A copy replaces rows in place, and relies on the log to bring the rest up to them. A forced restart ends that log, and nothing knew that the table was not yet exact.
 
-**Cause.** `StoredTable` lets rows be ahead of the table's position during a copy, and does not store that the copy is unfinished. `ForcedRestart` makes those rows final,
-and `Judge` then asserts.
+**Fix.** The table stores the latest position of any rows that it has copied. `recover` prefers any replica that is exact, and otherwise says that writes may be lost in part. A table that is restarted below that
+position marks itself as torn, in a row that the other replicas copy too. A leader of such a table first does what a child does that adopts half a copy: it drops the undecided attempts and the large values that do
+not fit their outlines, and counts its keys again. It keeps the votes, so that no other shard decides differently.
 
-**The test.** `known-issues/run B22` runs [survivor-in-mid-copy.py](../known-issues/scripts/survivor-in-mid-copy.py), which is expected to fail. It covers the deaths, and
-not the large values.
+**Tests.** `TornTableTest`, `ReconciliationTest.aTornTableIsMendedBeforeItServes` and `SurvivingReplicasTest.aReplicaInTheMiddleOfACopyIsOnlyTheLastResort`.
 
-**The fix left to try.** Store that a copy is unfinished, and report it. Prefer any other replica. If there is none, clean the table as `Adoption` does, and tell the
-operator.
+**Cost.** Such a shard reads all its keys before it serves.
+
+**What remains.** Its keys are from two different times, and a large value that was overwritten in between is gone. Only a second copy of the table could keep the earlier state whole.

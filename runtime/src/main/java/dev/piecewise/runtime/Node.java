@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * One node of a cluster: {@link #open} it, {@link #prepare} disks if the cluster is being founded,
@@ -241,6 +242,16 @@ public final class Node implements AutoCloseable {
     return folder.isVerified();
   }
 
+  /** See {@link NodeSettings#replicated}. */
+  public boolean isReplicated() {
+    return folder.isReplicated();
+  }
+
+  /** Says that other nodes now have copies of all that this one stores, for later starts too. */
+  public void noteReplicated() throws IOException {
+    folder.noteReplicated();
+  }
+
   /** Whether a write to the folder has been waiting for seconds. */
   public boolean isDiskHung() {
     return folder.isHung();
@@ -256,9 +267,18 @@ public final class Node implements AutoCloseable {
     return network.heard();
   }
 
-  /** Says where a new or moved peer listens. */
+  /** Says where a new or moved peer listens, or with null that it is not to be dialled. */
   public void meet(int peer, InetSocketAddress address) {
     network.meet(peer, address);
+  }
+
+  /** See {@link Network#exclude}. It may be called before {@link #start}. */
+  public void exclude(IntPredicate peers, Set<Interface<?>> exempt) {
+    network.exclude(peers, exempt);
+  }
+
+  public boolean isExcluded(int peer) {
+    return network.isExcluded(peer);
   }
 
   /** How often each mark was made. The runtime's own start with "runtime: ". */

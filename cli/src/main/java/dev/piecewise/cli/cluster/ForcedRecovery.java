@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
@@ -44,6 +45,8 @@ final class ForcedRecovery {
     /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
     NONE_EXPECTED,
     LATEST_WRITES,
+    /** Its only survivor was part of the way through a copy. */
+    PARTS_OF_WRITES,
     EVERYTHING
   }
 
@@ -74,6 +77,9 @@ final class ForcedRecovery {
    * it, since an interrupted run may have.
    */
   private boolean lossDeclared;
+
+  /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
+  private boolean pastReturn;
 
   /** The declaration that has had no outcome yet, or null. */
   private Petition removal;
@@ -123,7 +129,11 @@ final class ForcedRecovery {
       declareLoss();
       return Optional.of("the lost nodes to be removed");
     }
-    recoverShards(leaderless);
+    // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
+    if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
+      return Optional.of("every survivor to exclude the lost nodes");
+    }
+    recoverShards(leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList());
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
@@ -132,7 +142,7 @@ final class ForcedRecovery {
   /** Once a node is removed, nothing that it says counts. */
   private void requireUnheard(RecoveryState state) {
     for (int node : lost) {
-      if (state.heard().contains(node) && !state.removed().contains(node)) {
+      if (!pastReturn && state.heard().contains(node) && !state.removed().contains(node)) {
         throw new Exit(
             Exit.FAILED,
             "node " + node + " has begun to speak again, so it is not lost. See status.");
@@ -143,7 +153,8 @@ final class ForcedRecovery {
   /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
   private void declareLoss() throws InterruptedException {
     if (removal == null) {
-      removal = new Petition(Stream.concat(Stream.of("LOST"), lost.stream()).toList(), secret);
+      String verb = pastReturn ? "ABANDONED" : "LOST";
+      removal = new Petition(Stream.concat(Stream.of(verb), lost.stream()).toList(), secret);
     }
     Ruling ruling = removal.put(cluster, ONE_TRY);
     if (ruling.result() != Ruling.State.PENDING) {
@@ -178,7 +189,9 @@ final class ForcedRecovery {
     if (!lost.containsAll(directory.group().hosts())) {
       if (isDue(directory)) {
         force(directory);
+        pastReturn = true;
         lossDeclared = false;
+        removal = null;
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =
@@ -188,6 +201,34 @@ final class ForcedRecovery {
       }
       ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
     }
+  }
+
+  /**
+   * Returns whether a shard may be forced. It may have forgotten that it gave slots to a child, and
+   * would then serve them beside that child. So the child goes first, and if it has the slots,
+   * every node's topology must say so before the parent leads again.
+   */
+  private boolean settleSplitOf(SurvivingReplicas shard, RecoveryState newest) {
+    List<OpenSplit> views =
+        states.values().stream()
+            .flatMap(state -> state.splits().stream())
+            .filter(split -> split.parent() == shard.group().group())
+            .toList();
+    if (views.isEmpty()) {
+      return true;
+    }
+    Optional<OpenSplit> done = views.stream().filter(OpenSplit::childServes).findFirst();
+    if (done.isPresent()) {
+      for (int node : survivorsOf(newest.groups().getFirst()).nodes()) {
+        ask(node, List.of("SPLIT", done.get().parent(), done.get().epoch()), List.of());
+      }
+      return false;
+    }
+    int child = views.getFirst().child();
+    return views.stream().anyMatch(OpenSplit::childWaits)
+        || newest.groups().stream()
+            .filter(group -> group.group() == child)
+            .anyMatch(group -> lost.containsAll(group.hosts()));
   }
 
   /** Shards that lose nothing go first, so that they can say what they await from the others. */

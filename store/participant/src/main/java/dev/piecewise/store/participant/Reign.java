@@ -38,6 +38,9 @@ final class Reign {
   /** Empty if ids are kept for ever. */
   private final Optional<Aging> aging;
 
+  /** Whether the table must be mended before anything is recovered from it. */
+  private boolean torn;
+
   private boolean undecidedScanned;
   private int recoveriesLeft;
   private boolean batchesDue;
@@ -64,9 +67,18 @@ final class Reign {
     firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
   }
 
+  void onTorn() {
+    torn = true;
+  }
+
   /** Whether it owns slots, and holds every lock again that earlier leaders granted. */
   boolean isServing() {
     return isRecovered() && desk.estate.ownsAny();
+  }
+
+  /** Whether it is a child that has yet to take the last parcel of its split. */
+  boolean awaitsSlots() {
+    return isRecovered() && !desk.estate.ownsAny();
   }
 
   /** A child's clients learn of it just before it has its slots. They wait for them here. */
@@ -420,6 +432,14 @@ final class Reign {
   }
 
   private void recoverUndecided(List<Disk.Row> rows, Context context) {
+    if (torn) {
+      torn = false;
+      if (desk.estate.ownsAny()) {
+        adoption.mend(context);
+        return;
+      }
+      desk.outbox.delete(Table.TORN);
+    }
     undecidedScanned = true;
     if (!desk.estate.ownsAny()) {
       return;

@@ -22,8 +22,13 @@ public final class TableReplica implements Machine<Object> {
   /** The types that it stores or hands to the log, besides its client's values. */
   public static final List<Class<?>> VALUE_TYPES = List.of(Batch.class);
 
-  /** What an operator may want to know. */
-  public record Status(long applied, long saved, boolean leading, boolean copying) {}
+  /**
+   * What an operator may want to know.
+   *
+   * @param exactFrom until it has applied this position, some copied rows are ahead of the rest
+   */
+  public record Status(
+      long applied, long saved, boolean leading, boolean copying, long exactFrom) {}
 
   /**
    * Reminds that the table is durable after a copy or a skip, so the log may rely on its position.
@@ -43,6 +48,9 @@ public final class TableReplica implements Machine<Object> {
   /** Null unless chunks are awaited. The log is silent meanwhile. */
   private Copy copy;
 
+  /** Null unless a copy was given up, and the table has not changed since. */
+  private Copy.Progress abandoned;
+
   /** From {@link Log.Closing} on, it only waits to be erased. */
   private boolean closing;
 
@@ -55,7 +63,8 @@ public final class TableReplica implements Machine<Object> {
   }
 
   public Status status() {
-    return new Status(table.position(), saver.saved(), reign != null, copy != null);
+    return new Status(
+        table.position(), saver.saved(), reign != null, copy != null, table.exactFrom());
   }
 
   @Override
@@ -98,6 +107,7 @@ public final class TableReplica implements Machine<Object> {
       case Saver.Reminder saving -> saver.remind(saving, table.position(), context);
       case Copy.Overdue() when copy.isHopeless() -> {
         context.mark("table copy given up");
+        abandoned = copy.progress();
         endCopy(context);
       }
       case Copy.Overdue() -> copy.ask(context);
@@ -122,18 +132,22 @@ public final class TableReplica implements Machine<Object> {
           reign.membersChanged(changed.members(), changed.epoch(), context);
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
-        table.skipTo(position, Log.NO_STAMP, context.disk());
+        abandoned = null;
+        table.restartAt(position, context.disk());
         context.disk().sync(new ReadyToOpen());
       }
       case Log.Fetch(int source, long atLeast) -> {
         Require.ofSender(reign == null, "a leader has nothing to fetch");
         copy = new Copy(settings, source, Math.max(atLeast, table.position()));
+        copy.resume(abandoned, context);
+        abandoned = null;
         copy.ask(context);
       }
     }
   }
 
   private void apply(long position, Batch batch, Context context) {
+    abandoned = null;
     table.apply(position, batch, context.disk());
     if (reign != null) {
       reign.applied(context);

@@ -30,12 +30,10 @@ import dev.piecewise.store.table.TableSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,11 +91,8 @@ final class Wiring {
     }
   }
 
-  /**
-   * {@code network} is told where a node listens, and {@code onRemoval} runs once this node is
-   * removed.
-   */
-  List<Binding> bindings(BiConsumer<Integer, InetSocketAddress> network, Runnable onRemoval) {
+  List<Binding> bindings(
+      Provenance provenance, boolean foundingConfirmed, AddressBook.Listener membership) {
     PlacementSettings placement = config.tuning().placement();
     int replicas =
         Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
@@ -117,7 +112,8 @@ final class Wiring {
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .placedWith("shard"),
         bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
-        bind(Host.INTERFACES, _ -> new Host(hostSetting(), placement)).storing(Storage.SHARED_LOG),
+        bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
+            .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))
             .placedWith("shard"),
@@ -126,12 +122,13 @@ final class Wiring {
             self ->
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
-                    : new AddressBook(config.nodes().size(), network, onRemoval)));
+                    : new AddressBook(config.nodes().size(), provenance, membership)));
   }
 
-  private Host.Setting hostSetting() {
+  private Host.Setting hostSetting(boolean foundingConfirmed) {
     return new Host.Setting(
         config.chartOf(config.nodes().size()),
+        foundingConfirmed,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
         watchers());
