@@ -105,6 +105,18 @@ final class ForcedRecovery {
     }
   }
 
+  /**
+   * Takes one more look after {@link #run}. A split that is made again may found its child beside
+   * tables that survived, and such a child must be forced too.
+   */
+  void lookAgain() throws InterruptedException {
+    try {
+      round();
+    } catch (Exit _) {
+      // Nothing is forced unless every survivor answers, but reconciliation needs only one.
+    }
+  }
+
   /** Returns what it is waiting for, or nothing once every group has a leader. */
   private Optional<String> round() throws InterruptedException {
     for (int node : cluster.reports().keySet()) {

@@ -91,7 +91,8 @@ public final class RecoverCommand implements Callable<Integer> {
           }
         };
     Secret secret = target.secret();
-    new ForcedRecovery(cluster, secret, lost, deadline, listener).run();
+    var recovery = new ForcedRecovery(cluster, secret, lost, deadline, listener);
+    recovery.run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
       if (local.isPresent()) {
@@ -101,7 +102,8 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     progress.println("Every shard has a leader.");
     progress.flush();
-    ShardReconciliation.Report reconciliation = ShardReconciliation.run(cluster, secret, deadline);
+    ShardReconciliation.Report reconciliation =
+        ShardReconciliation.run(cluster, secret, recovery, deadline);
     if (json) {
       out.println(Json.write(new Report(lost, forced, atRisk, reconciliation)));
     } else {

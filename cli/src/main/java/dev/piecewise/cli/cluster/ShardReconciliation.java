@@ -31,6 +31,8 @@ final class ShardReconciliation {
   private static final Duration SILENCE = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofMillis(50);
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(3);
+
   /** A repeated split needs the polls to go on, so its outcome is awaited only briefly. */
   private static final Duration SPLIT_WAIT = Duration.ofMillis(500);
 
@@ -71,18 +73,24 @@ final class ShardReconciliation {
   }
 
   /** Goes through the nodes that answered the survey, and changes to the next if one fails. */
-  static Report run(Survey cluster, Secret secret, Instant deadline) throws InterruptedException {
+  static Report run(Survey cluster, Secret secret, ForcedRecovery recovery, Instant deadline)
+      throws InterruptedException {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     }
-    return new ShardReconciliation(cluster, secret).runUntil(deadline);
+    return new ShardReconciliation(cluster, secret).runUntil(deadline, recovery);
   }
 
-  private Report runUntil(Instant deadline) throws InterruptedException {
+  private Report runUntil(Instant deadline, ForcedRecovery recovery) throws InterruptedException {
     List<Integer> nodes = List.copyOf(cluster.reports().keySet());
     List<Integer> waitingFor = List.of();
     int failures = 0;
+    Instant nextLook = Instant.now().plus(BETWEEN_LOOKS);
     while (Instant.now().isBefore(deadline)) {
+      if (Instant.now().isAfter(nextLook)) {
+        recovery.lookAgain();
+        nextLook = Instant.now().plus(BETWEEN_LOOKS);
+      }
       Optional<ReconciliationReport> answer = poll(nodes.get(failures % nodes.size()));
       if (answer.isEmpty()) {
         failures++;

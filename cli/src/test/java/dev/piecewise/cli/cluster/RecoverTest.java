@@ -273,6 +273,31 @@ class RecoverTest {
     }
   }
 
+  @Test
+  void aChildThatOnlyTheTablesRememberIsRestartedFromThem() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=1")) {
+      cluster.killAll();
+      for (int node : List.of(0, 1, 2)) {
+        DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
+      }
+      cluster.run("up").succeeds();
+      cluster.run("split", 0).succeeds();
+      write(cluster, 0);
+      // A table is saved some time after its writes.
+      write(cluster, 0);
+      cluster.run("down").succeeds();
+      for (int node : List.of(0, 1, 2)) {
+        Folders.erase(cluster.data(node).resolve("log"));
+        DurabilityTest.copy(backups.resolve("log-" + node), cluster.data(node).resolve("log"));
+        cluster.start(node);
+      }
+
+      recover(cluster);
+
+      assertAllRead(cluster, 0);
+    }
+  }
+
   /** The log on nodes 0 and 1 has forgotten what only their tables held. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

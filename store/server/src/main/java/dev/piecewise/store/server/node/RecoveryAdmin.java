@@ -99,7 +99,7 @@ record RecoveryAdmin(Node node) {
         node.heard(),
         nodesWith(Member.Role.HOLDER, chart),
         chart.groups().stream()
-            .filter(RecoveryAdmin::needsLeader)
+            .filter(group -> needsLeader(group, chart))
             .map(group -> new RecoveryState.GroupHosts(group.id(), group.hosts()))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
@@ -147,8 +147,11 @@ record RecoveryAdmin(Node node) {
   }
 
   /** The directory drops a child that is still being founded if one of its nodes is lost. */
-  private static boolean needsLeader(Group group) {
-    return !group.members().isEmpty() && !(group.task().orElse(null) instanceof Group.Founding);
+  private static boolean needsLeader(Group group, Chart chart) {
+    boolean isDropped =
+        group.task().orElse(null) instanceof Group.Founding
+            && group.members().stream().anyMatch(chart::isRemoved);
+    return !group.members().isEmpty() && !isDropped;
   }
 
   private static List<Integer> nodesWith(Member.Role role, Chart chart) {
