@@ -16,3 +16,5 @@ so the real log could not follow even its first election, and the model was call
 **Cost.** Fewer failures are called confirmed. A model that was always too loose is not blamed when new code is the first to show it.
 
 **Left.** Without an earlier pass, a failure to steer still blames the model. `RealTable` still builds its log model without spares, so a diagnosis of that placement check may report the unrelated promise.
+The diagnosis of `too-strict-table-model` now needs three real elections, which steering finds by luck. It was confirmed in 6 of 6 runs on four cores, but in only 2 on the first trace.
+Aiming more often at the nodes that send later gave 4 of 6, and was dropped.
