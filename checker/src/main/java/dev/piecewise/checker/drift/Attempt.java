@@ -83,7 +83,7 @@ final class Attempt {
   void wander(int steps, boolean everybody) {
     int wanted = laterSender();
     int taken = 0;
-    while (taken < steps && world.dyingNode().isEmpty() && move(wanted, everybody)) {
+    while (taken < steps && world.dyingNode().isEmpty() && move(wanted, NO_NODE, everybody)) {
       taken++;
     }
   }
@@ -140,14 +140,21 @@ final class Attempt {
   private boolean awaitMessage(Envelope envelope, int from, Step step) {
     int fussy = tactics.loose ? random.nextInt(tactics.patience) / 4 : Integer.MAX_VALUE;
     int wanted = random.nextInt(4) == 0 ? laterSender() : from;
+    // A later cue's message may have to be sent first, before this cue's node gets in its way.
+    int early = ahead.size();
+    boolean laterFirst = wanted != from && wanted != NO_NODE && random.nextBoolean();
     for (int waited = 0; ; waited++) {
+      if (laterFirst && ahead.size() > early) {
+        laterFirst = false;
+        wanted = from;
+      }
       if (waited == 0 ? world.inFlightInOrder().contains(envelope) : justSent(envelope)) {
         return step == null || deliver(envelope, step);
       }
       boolean over = waited == tactics.patience;
       if (step != null && waited >= fussy && waited % 4 == 0 && deliverAlike(envelope, step)) {
         return true;
-      } else if (over || !move(wanted, false)) {
+      } else if (over || !move(wanted, laterFirst ? from : NO_NODE, false)) {
         return step != null && tactics.loose && deliverAlike(envelope, step);
       }
     }
@@ -231,15 +238,15 @@ final class Attempt {
     return possible;
   }
 
-  /** Takes one step by weight, and returns false if there is none. */
-  private boolean move(int wanted, boolean everybody) {
+  /** Takes one step by weight, and returns false if there is none. The muted node goes unheard. */
+  private boolean move(int wanted, int muted, boolean everybody) {
     tactics.drift();
     world.ready(ready);
     Ready chosen = null;
     double total = 0;
     for (Ready each : world.dyingNode().isEmpty() ? ready : List.<Ready>of()) {
       double weight = everybody ? 1 : leave(each);
-      if (weight > 0) {
+      if (weight > 0 && !(each.isRemoteMessage() && each.fromNode == muted)) {
         weight *= tactics.weightOf(each, wanted);
         total += weight;
         chosen = random.nextDouble() * total < weight ? each : chosen;
@@ -266,7 +273,8 @@ final class Attempt {
   /** How free the real piece is to take a step now: 0 if it is not its step. */
   private double leave(Ready step) {
     if (!change.isReal(step.target.part())) {
-      return step.input instanceof Input.Start && script.leavesOut(step.input.machine()) ? 1 : 0;
+      boolean isPassive = step.input instanceof Input.Start || step.input instanceof Input.Deliver;
+      return isPassive && script.leavesOut(step.target.address()) ? 1 : 0;
     }
     if (change.isReal(step.sender) || script.leavesOut(step.envelope().localSender())) {
       return 1;
@@ -279,7 +287,9 @@ final class Attempt {
   /** A message that comes early is worth keeping: it may be too late for it once it is due. */
   private void noteSent(Emission emission) {
     Envelope envelope = emission.envelope();
-    if (envelope == null || change.isReal(emission.target().part())) {
+    if (envelope == null
+        || change.isReal(emission.target().part())
+        || script.leavesOut(emission.target().address())) {
       return;
     }
     int due = script.lastCueOf(envelope);
