@@ -7,6 +7,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.DOWN;
 import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
+import static dev.piecewise.cli.cluster.ReplicaCondition.RESTARTED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
@@ -71,17 +72,22 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return new Diagnosis(causes, String.join(" ", reasons), String.join(" ", cures));
   }
 
-  /** With the silent nodes that keep its restarted members from confirming their topology. */
-  Diagnosis awaiting(List<Integer> silent) {
-    if (silent.size() < 2 || causes.containsKey(UNREACHED)) {
+  /**
+   * With the silent nodes that keep its restarted members from ruling out a move.
+   *
+   * @param borne how many of those it can do without
+   */
+  Diagnosis awaiting(List<Integer> silent, int borne) {
+    if (silent.size() <= borne || causes.containsKey(UNREACHED)) {
       return this;
     }
+    boolean one = silent.size() == 1;
     return new Diagnosis(
         causes,
-        "%s After a restart, its nodes cannot rule out that it has moved to %s, which are down."
-            .formatted(reason, name(silent)),
-        "Start %s, or if they are lost for good, run `recover --lost %s --accept-data-loss`."
-            .formatted(name(silent), joined(silent, ",")));
+        "%s After a restart, its nodes cannot rule out that it has moved to %s, which %s down."
+            .formatted(reason, name(silent), one ? "is" : "are"),
+        "Start %s, or if %s lost for good, run `recover --lost %s --accept-data-loss`."
+            .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
   }
 
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
@@ -102,7 +108,10 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     if (2 * among(causes, NO_LOG).size() > voters) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
-    if (steps.isEmpty() && 2 * among(causes, NO_LOG, OLD_LOG, COPYING).size() > voters) {
+    // Restarted members need every one of their fellows, so one that lacks writes may stop them.
+    boolean needsAll = causes.containsKey(RESTARTED) && !among(causes, OLD_LOG, COPYING).isEmpty();
+    if (steps.isEmpty()
+        && (needsAll || 2 * among(causes, NO_LOG, OLD_LOG, COPYING).size() > voters)) {
       return "Wait for an election, and for any copy. If it still does not serve, though its nodes"
           + " reach each other, no replica has every confirmed write: put back the latest"
           + " copy of a log or table that was lost, or if there is none, run `recover"

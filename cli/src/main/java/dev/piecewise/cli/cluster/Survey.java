@@ -287,8 +287,14 @@ public record Survey(
     // A member that was declared lost no longer counts towards a majority, but is still missed.
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
+      Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+      // A sole member waits for every guest of its move, and the topology here does not name them.
+      boolean soleMember = voters == 1 && conditions.containsValue(ReplicaCondition.RESTARTED);
       return new Verdict(
-          Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).awaiting(awaitedBy(members)));
+          Health.UNAVAILABLE,
+          soleMember
+              ? diagnosis.awaiting(silentHolders(), 0)
+              : diagnosis.awaiting(awaitedBy(members), 1));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -296,6 +302,13 @@ public record Survey(
     return whole
         ? new Verdict(Health.HEALTHY, null)
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
+  }
+
+  private List<Integer> silentHolders() {
+    return config.ids().stream()
+        .filter(node -> !config.node(node).coordinatorOnly())
+        .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
+        .toList();
   }
 
   /** The silent nodes whose topology any of these has yet to hear. */

@@ -40,6 +40,21 @@ class DiagnosisTest {
   }
 
   @Test
+  void oneMemberThatLacksWritesMayStopAllThatRestarted() {
+    assertThat(unavailable(ReplicaCondition.OLD_LOG, RESTARTED, RESTARTED).cure())
+        .contains("`recover --accept-data-loss`");
+    assertThat(unavailable(COPYING, RESTARTED, RESTARTED).cure())
+        .startsWith("Wait")
+        .contains("`recover --accept-data-loss`");
+  }
+
+  @Test
+  void aSoleMemberWaitsEvenForOneNode() {
+    assertThat(Diagnosis.ofUnavailable(Map.of(0, RESTARTED)).awaiting(List.of(3), 0).cure())
+        .startsWith("Start node 3, or if it is lost for good, run `recover --lost 3 ");
+  }
+
+  @Test
   void aNodeWhoseDiskHangsIsStoppedBeforeItIsGivenUp() {
     assertThat(unavailable(WELL, DISK_HUNG, RESTARTED).cure())
         .startsWith("Get the disk working on node 1")

@@ -290,14 +290,12 @@ public final class Host implements Machine<Object> {
   /**
    * A removed node may boot from an old disk on which it knows only other removed nodes, and would
    * then take the silence for a power cut. It must hear better before its {@link TopologySync}
-   * ends, also while the directory has no leader.
+   * ends. Every host tells it, since it may reach only one.
    */
   private void tellTheRemoved(Context context) {
-    if (reportedTo == Post.HEARSAY || directory().contains(context.self().node())) {
-      for (int node : chart.removedAtTheirOwnAddress()) {
-        if (node != context.self().node()) {
-          context.send(Post.HOST.at(node), hearsay(Chart.NONE.epoch()));
-        }
+    for (int node : chart.removedAtTheirOwnAddress()) {
+      if (node != context.self().node()) {
+        context.send(Post.HOST.at(node), hearsay(Chart.NONE.epoch()));
       }
     }
   }

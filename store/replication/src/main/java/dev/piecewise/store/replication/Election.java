@@ -93,7 +93,7 @@ final class Election {
     }
     int comparison = poll.last().compareTo(log.furthest());
     boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
-    if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll)) {
+    if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll.last())) {
       enter(Phase.WAITING);
       self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
     } else if (phase == Phase.POLLING) {
@@ -105,28 +105,24 @@ final class Election {
   }
 
   /** A learner cannot stand, so it objects only to a log that lacks what it knows is committed. */
-  private boolean hasNoBetterOffer(Raft.Poll poll) {
+  private boolean hasNoBetterOffer(Point offered) {
     return !mayStand()
-        && poll.last().compareTo(log.pointAt(log.commitIndex())) >= 0
+        && offered.compareTo(log.pointAt(log.commitIndex())) >= 0
         && log.furthest().equals(last());
   }
 
   void onSupport(Raft.Support support, Context context) {
-    if (phase != Phase.POLLING
-        || support.term() != self.term() + 1
-        || !count(support.from(), context)) {
-      return;
-    }
-    if (mayHaveBeenOutgrown()) {
-      context.mark("sole member waits for its guests");
-    } else {
+    if (phase == Phase.POLLING
+        && support.term() == self.term() + 1
+        && count(support.from(), context)) {
       stand(context);
     }
   }
 
   /**
    * A sole member has no fellow to remember for it. On an old disk it may have missed a move that
-   * the topology does not yet show to have ended, so every node of that move must agree.
+   * the topology does not yet show to have ended, so every node of that move must agree. They must
+   * do so in the vote too, since a support may answer a poll from before the crash.
    */
   private boolean mayHaveBeenOutgrown() {
     return hasSoleMember()
@@ -169,13 +165,15 @@ final class Election {
       return false;
     }
     var request = new Raft.VoteRequest(term, self.node(), self.incarnation(), last());
-    tellOthers(log.members().everyone(), request, context);
+    tellOthers(self.witness().isSuspect() ? polled() : log.members().everyone(), request, context);
     return count(self.witness(), context);
   }
 
   /** The request has just brought this replica into its term, so the vote is still free. */
   void onVoteRequest(Raft.VoteRequest request, Context context) {
-    if (request.last().compareTo(log.furthest()) >= 0) {
+    boolean isGuest = log.members().everyone().equals(List.of(request.candidate()));
+    if (request.last().compareTo(log.furthest()) >= 0
+        || (isGuest && hasNoBetterOffer(request.last()))) {
       backOff(context);
       var vote = new Raft.Vote(request.term(), request.incarnation(), self.witness());
       context.disk().sync(new Reminder.VoteSynced(request.candidate(), vote));
@@ -195,7 +193,7 @@ final class Election {
   }
 
   Collection<Witness> voters() {
-    return List.copyOf(inFavour.values());
+    return inFavour.values().stream().filter(it -> log.members().includes(it.node())).toList();
   }
 
   /**
@@ -217,10 +215,16 @@ final class Election {
       context.mark("too many logs lost");
       return false;
     }
-    return log.members()
-        .isQuorum(
-            inFavour::containsKey,
-            node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
+    boolean isQuorum =
+        log.members()
+            .isQuorum(
+                inFavour::containsKey,
+                node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
+    if (isQuorum && mayHaveBeenOutgrown()) {
+      context.mark("sole member waits for its guests");
+      return false;
+    }
+    return isQuorum;
   }
 
   private boolean isRefilling(int node) {

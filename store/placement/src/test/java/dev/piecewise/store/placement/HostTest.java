@@ -1,0 +1,70 @@
+package dev.piecewise.store.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One host with no replicas, driven by hand. */
+class HostTest {
+  private static final int SELF = 1;
+  private static final int REMOVED = 2;
+
+  private final List<Object> addressees = new ArrayList<>();
+  private final List<Object> timers = new ArrayList<>();
+
+  @Test
+  void aHostThatHearsTheDirectoryTellsRemovedNodesToo() {
+    List<Member> members = IntStream.rangeClosed(0, REMOVED).mapToObj(HostTest::member).toList();
+    Chart chart = Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0))));
+    var host =
+        new Host(
+            new Host.Setting(chart, true, member(SELF).addresses(), List.of(), List.of()),
+            PlacementSettings.production(60, Optional.empty()));
+    Context context = context();
+    host.start(context);
+    host.receive(new Post.News(chart.fingerprint(), chart, 0, Optional.empty()), context);
+    addressees.clear();
+
+    host.remind(timers.getFirst(), context);
+
+    assertThat(addressees).contains(Post.HOST.at(REMOVED));
+  }
+
+  private static Member member(int id) {
+    return new Member(
+        id,
+        ShardMap.FOUNDING,
+        new Member.Addresses("client " + id, "peer " + id),
+        id == REMOVED ? Member.Role.REMOVED : Member.Role.HOLDER);
+  }
+
+  private Context context() {
+    Disk empty = stub(Disk.class, (_, call, _) -> call.getName().equals("scan") ? List.of() : null);
+    return stub(
+        Context.class,
+        (_, call, arguments) ->
+            switch (call.getName()) {
+              case "self" -> Post.HOST.at(SELF);
+              case "disk" -> empty;
+              case "incarnation" -> 1L;
+              case "send" -> addressees.add(arguments[0]);
+              case "setTimer" -> timers.add(arguments[0]);
+              default -> throw new UnsupportedOperationException(call.getName());
+            });
+  }
+
+  private static <T> T stub(Class<T> face, InvocationHandler handler) {
+    return face.cast(Proxy.newProxyInstance(face.getClassLoader(), new Class<?>[] {face}, handler));
+  }
+}
