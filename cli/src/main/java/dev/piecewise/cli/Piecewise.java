@@ -88,8 +88,9 @@ public final class Piecewise {
         .registerConverter(Duration.class, Durations::parse)
         .setExecutionStrategy(
             parsed -> {
-              CommandLine verb = parsed.asCommandLineList().getLast();
-              verb.setOut(new WatchedOutput(verb.getOut()));
+              // A root without a writer would later make one, and impose it on every verb.
+              CommandLine root = parsed.commandSpec().commandLine();
+              root.setOut(new WatchedOutput(root.getOut()));
               return new CommandLine.RunLast().execute(parsed);
             })
         .setParameterExceptionHandler(
