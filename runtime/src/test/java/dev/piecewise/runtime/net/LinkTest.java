@@ -87,6 +87,8 @@ class LinkTest implements Network.Listener {
 
       older.getOutputStream().write(frameOf(CODEC.encode(GREETING)));
       assertThat(received.poll(60, SECONDS)).isEqualTo(GREETING);
+      // Asked now, since after the answer come pings that this peer ignores.
+      assertThat(network.isSuspected(1)).isFalse();
       var answer = new Envelope(FACE.at(1), "answer");
       Outbox outbox = network.newOutbox();
       outbox.add(answer);
@@ -94,7 +96,6 @@ class LinkTest implements Network.Listener {
 
       byte[] expected = frameOf(CODEC.encode(answer));
       assertThat(older.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
-      assertThat(network.isSuspected(1)).isFalse();
     }
   }
 
