@@ -12,6 +12,7 @@ import dev.piecewise.store.server.node.Keeper;
 import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.Provenance;
 import dev.piecewise.store.server.node.StoreNode;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -175,6 +176,12 @@ public final class NodeCommand implements Callable<Integer> {
           "to be founded with these keys, the cluster must be named " + name + " on every node.");
     }
     StoreNode.requireEmpty(data);
+    try {
+      // Once it holds the sorted keys, it is no longer empty, and would keep its permissions.
+      Folders.occupy(data);
+    } catch (IOException failure) {
+      throw Cargo.refusal(failure);
+    }
     return Cargo.pack(config, List.of(id), keys, data.resolve(Cargo.SCRATCH));
   }
 

@@ -10,7 +10,9 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.audit.OwnVerbs;
 import dev.piecewise.runtime.net.Inquiry;
 import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.OperatorToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -87,6 +89,19 @@ class SecretTest {
     } finally {
       Verb.run("down", "--dir", dir);
     }
+  }
+
+  @Test
+  void anEmptyFolderIsClosedToOthersBeforeKeysAreLoadedIntoIt() throws Exception {
+    Path data = Files.createDirectory(home.resolve("data"));
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path keys = Files.writeString(home.resolve("keys"), "SET k v\n");
+    String name = Cargo.nameFor("c", new CommandFiles(List.of(keys)));
+    Object[] cluster = {"--cluster", name, "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"};
+
+    Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--load", keys).succeeds();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
+        .isEqualTo("rwx------");
   }
 
   private static void refusesStrangers(Member node) throws IOException {
