@@ -35,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Peers that have the secret and mean harm. After each, an honest peer is still heard. */
+/** Peers that mean harm, most of them with the secret. After each, an honest peer is heard. */
 @Timeout(120)
 class HostilePeersTest implements Network.Listener {
   private static final Interface<Object> FACE = Interface.of("face", Object.class);
@@ -94,6 +94,13 @@ class HostilePeersTest implements Network.Listener {
     }
     assertClosedBeforeAnySweep(silent);
     assertClosedBeforeAnySweep(unknown);
+  }
+
+  @Test
+  void whoeverHasProvedNothingCannotBeginALargeFrame() throws IOException {
+    Socket stranger = connect(ELSEWHERE);
+    stranger.getOutputStream().write(ByteBuffer.allocate(8).putInt(Hello.MAX_BYTES + 1).array());
+    assertClosedBeforeAnySweep(stranger);
   }
 
   @Test
