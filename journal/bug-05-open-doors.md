@@ -8,7 +8,7 @@ identity, was accepted with it, and erased a shard with one message to each node
 **Fix.** A cluster has one [secret](../docs/running.md#the-secret).
 
 - Every peer connection, an inquiry's too, begins with `Handshake`: two challenges and two proofs. A proof is an HMAC of both challenges, the prover's side and the
-  listener's id. So it cannot be replayed, reflected, or passed on by someone who has taken a dead node's port. The listener signs nothing for a stranger.
+  listener's id. So it cannot be replayed, reflected, or passed on to another node by someone who has taken a dead node's port. The listener signs nothing for a stranger.
 - The front door refuses every `PIECEWISE` command before `AUTH operator TOKEN`, apart from a list of three that only look. So a new command is closed unless someone
   opens it. A node that is full applies the same rule to the one request that it still takes.
 - The interfaces of tenants, landlords and log owners are local, and a host's name has at most 255 bytes.
@@ -26,3 +26,9 @@ Two cases of `FrontDoorTest` ask `PIECEWISE node` in place of `PIECEWISE x`.
 a dead node's client address while an operator gives an order, can still do harm. A peer that has the secret is believed.
 
 **Rejected.** Checking source addresses: any local user can bind 127.0.1.x. Signing the socket addresses in a proof: it would break every address translation between peers.
+
+**Review.** The script of the peer port speaks the old format, so an independent review wrote a stranger for the new one. With the secret he was greeted. With a wrong secret, a
+replayed or empty proof, the operator's token as key or as proof, or another listener's id, he was not, and 3,000 connections of garbage did no harm. `MULTI`, `HELLO … AUTH`,
+`AUTH default` and lower case opened no command. It found two faults. A handshake can be passed on to the very node that was dialled, which is [B84](bug-84-relayed-handshake.md) and open.
+And `node --found --load` left an empty folder that it was given open to others, though not the stores in it. That is fixed, and
+`SecretTest.anEmptyFolderIsClosedToOthersBeforeKeysAreLoadedIntoIt` fails without the fix.

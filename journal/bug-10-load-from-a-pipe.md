@@ -13,3 +13,6 @@ can do so and knows where there is room.
 The script that first showed the bug now sees the refusal.
 
 **Cost.** Each byte is hashed three times instead of once. That was not measured. Names of clusters are as before.
+
+**Review.** An independent review tried a named pipe, `/dev/stdin` from a pipe, `/dev/null`, a folder, a file of `/proc`, and disks of eight sizes that were too small. Each exited with 2.
+`/dev/stdin` from a regular file loaded its keys.

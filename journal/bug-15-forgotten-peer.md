@@ -18,3 +18,6 @@ connection. That connection went on answering pings, so the peer never dialled a
 
 The second row changes the timing of two fault tests. Their faults, workloads and assertions are as they were, and the leader still steps down before `recover` runs.
 Only the time in which the test may set its scene has grown.
+
+**Review.** An independent review taught the first script the handshake, and the peer was then answered in 30 cases of 30. By reading, it found no other way to forget a live peer that has
+no address. It removed another race from the same test, and accepted the change of timing; [changed-tests.md](changed-tests.md) has both.

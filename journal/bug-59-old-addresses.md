@@ -12,3 +12,5 @@ field `joined`: a node that `add` has put in a local cluster does get its descri
 **Test.** `MovedPeerTest`.
 
 **What is left.** If every peer moves while a node that only coordinates is down, it knows nobody to ask. Erase its folder, and `--join` gives it its old id and the new addresses.
+
+**Review.** An independent review moved all three founders, the last while the joined node was down, so that no address in its description was right. After its restart it served every shard.

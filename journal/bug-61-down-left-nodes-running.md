@@ -12,3 +12,6 @@ does not recognise keeps a lock, it exits with 1. Waiting for process ids was no
 **What failed.** At first `up` also took a locked folder for a running node. It then refused new settings just after a `kill -9`, and `ConformTest` failed. It now looks only at processes.
 
 **Cost.** `down` reads the list of processes a few times.
+
+**Review.** An independent review reran both scripts. It also renamed a running cluster's folder, with one node paused and one pid file wrong. `down` then recognised no process, and
+rightly exited with 1 because of the locks.

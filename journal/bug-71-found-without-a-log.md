@@ -10,3 +10,6 @@ It no longer halts the process, so a rehearsal that meets it is merely cut short
 **Test.** `FailedFoundingTest`, with a full disk and with a failing sync. Both print "Founded" without the fix. The script that first showed the bug now sees the refusal.
 
 **Cost.** None that was noticed: the sync only comes earlier.
+
+**Review.** An independent review reran the script, and founded with `--load` on disks from 8 KiB to 195 MiB. The eight that were too small exited with 2 while the keys were sorted, so they
+did not reach the log. The one that said "Founded" served all its keys.

@@ -16,3 +16,7 @@ the older nodes keep their larger limits until they restart.
 processes and 48 shards still starts, and passed its audit while 12 were killed. No real machine was run out of memory.
 
 **Cost.** Where there is less than 3.5 GiB for each node, heaps are smaller. On 24 GiB, 7 nodes keep 2 GiB, 12 get 1,194 MiB, and more than 56 are refused.
+
+**Review.** An independent review saw heaps that do not fit refused before the founding. But the smallest share leaves too little slack. A node with a heap of 256 MiB is reckoned at 384 MiB.
+It took 353 MiB when idle, and 406 MiB after 20 s of writes. So a machine with nearly the most nodes that it admits lives on the eighth that was meant for the system, and longer load
+was not measured. A fixed allowance beside the heap would be safer than a third of the share. Processors are not counted either: `up --nodes 250` was admitted on three, and was stopped after three minutes, still starting nodes.

@@ -140,3 +140,17 @@ An independent review found four changes to the tests of admission control that 
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The changes for the secret, and for B15
+
+An independent review read these against faa236d.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` and `ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` pass `--suspect-after=1500` | As strict. The old tests were wrong: with 400 ms of sleep after the pauses both fail on a correct store, because no vote is ever left undecided. With the flag both pass, with the sleep and without. Each was run once. The flag is no limit that the store must meet, and the faults and assertions are the same. The leader still steps down: one test waits for that, and in the other we saw it before the kill. Neither can pass without its scene. The race is now 1.5 s wide, and not gone; and these two no longer run `recover` with the default detector, as the other cases do |
+| `HostilePeersTest` plays peers that have the secret | As strict. Without it they would be turned away before the limits under test. The numbers and assertions are the same, and the silent stranger of the flood still proves nothing. The deaf peer turns deaf after the handshake, and before its hello as it did. A new case bounds the frames of one who has no proof |
+| `LinkTest` and the fuzz target `frames` do the same, and `LinkTest` forgets strangers at the bad moment | As strict, and stricter |
+| `LinkTest` asks whether the peer is suspected before it sends the answer, not after (by this review) | The same demand: speech on the older connection ends the suspicion. After the answer the peer is pinged and never replies, so a stall of 250 ms would have failed the test |
+| `AbsurdPeerTest` has the secret, and sends three more messages | Stricter |
+| `FrontDoorTest` asks `PIECEWISE node` in place of `PIECEWISE x` | As strict. An unknown question now needs an operator |
+| `TestCluster` kills nodes that were added, reads their logs, and fails if one still runs | Stricter |

@@ -13,8 +13,9 @@ import java.util.Optional;
  * the listener's proof. Nothing else is sent or believed before they are through.
  *
  * <p>A proof signs both challenges, so it cannot be replayed; its sender's side, so it cannot be
- * reflected; and the listener's id, so whoever takes a dead node's port cannot pass it on to a live
- * node. The listener signs only for a dialler that has proved itself.
+ * reflected; and the listener's id, so whoever takes a dead node's port cannot pass it on to
+ * another node. It can be passed on to the node that was dialled, if that is back at once or has
+ * moved (B84). The listener signs only for a dialler that has proved itself.
  */
 final class Handshake {
   private enum Side {
