@@ -1,6 +1,6 @@
 # B84. A stranger passes a handshake on to a node that restarts
 
-**State: open.** An independent review found it in [the fix for B5](bug-05-open-doors.md), which it leaves much harder to use than before, but not closed.
+**State: open.** An independent review found it in [the fix for B5](bug-05-open-doors.md). The peer port is still open to a local stranger, at each restart of a node.
 
 **How it shows.** While a node is down, a stranger listens at its peer port, accepts a dial from another node, and gives the port up again. He repeats that twice a second. When the
 node is back, he connects to it and passes the four frames of the handshake between the two. Both ends now take him for a peer, and he may say what he likes. He needs no secret, no
