@@ -134,7 +134,7 @@ An independent review found four changes to the tests of admission control that 
 
 | Change | What was lost | Now |
 |---|---|---|
-| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | It belongs with B57: the test needs four and eight loaders, which it can pass only once that bug is fixed. Until then `known-issues/run B57` shows the refusals |
+| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | `OverloadTest.loadersThatJoinOneAfterAnotherAreNoOverload` has four, five and eight loaders for each coordinator. It came with [the fix of that bug](bug-57-bulk-load-is-shed.md) |
 | T2. `coordinator.refines.crowded` became `refines.shedding` (ea2f699) | It had one client where there had been three, and no longer had to reach "waited for a slow shard" and "refused: slow shard". No bug was hidden: the old check holds, but its clients ask too little to reach its two refusals any more | `refines.shedding` demands both marks. `refines.crowded` is back with three clients, its old bounds and all its old marks, and it must also answer a shed client early. For that it has the smaller limits of `refines.shedding`, and one client sends three requests at once. The others send one each, where they sent three in turn: with more, over 100,000 states of the model explained a run. Each client has a coordinator of its own, so no refinement sheds one client beside another at the same coordinator |
 | T3. `coordinator.safety.crowded` lost the mark "looked before it queued" with the line that had it (de1a447) | No check had to reach its successor, where a coordinator looks each id up first because clients are resending | That branch has the mark "admitted while clients resend", and the check demands it |
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
