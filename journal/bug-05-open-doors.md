@@ -16,6 +16,7 @@ identity, was accepted with it, and erased a shard with one message to each node
 
 **Tests.** `HandshakeTest` forges a proof in four ways, as dialler and as listener, against a node and against one that is not founded yet. `FrontDoorTest` and `SecretTest` cover
 `AUTH`, the verbs and the permissions, and `AbsurdPeerTest` the local interfaces. The fuzz target `handshakes` is new.
+Each of the four fails once the check of the proof, the operator's check and a local interface are taken out again.
 `LinkTest`, `HostilePeersTest`, `AbsurdPeerTest` and the target `frames` now play a peer that has the secret, so that they reach what they reached before.
 Two cases of `FrontDoorTest` ask `PIECEWISE node` in place of `PIECEWISE x`.
 
