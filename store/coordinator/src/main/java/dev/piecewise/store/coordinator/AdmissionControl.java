@@ -55,8 +55,14 @@ final class AdmissionControl {
   /** Those of them that may have room. */
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
+  /** How many requests each client has in the queues, if any. */
+  private final Map<Ref<?>, Integer> waitingByClient = new HashMap<>();
+
   private int admittedWeight;
   private int waitingWeight;
+
+  /** Of all open requests: those that wait, those that run, and those that stand aside. */
+  private long openBytes;
 
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
@@ -83,9 +89,14 @@ final class AdmissionControl {
   boolean isAtRest() {
     return admittedWeight == 0
         && waitingWeight == 0
+        && openBytes == 0
         && cluster.limit.isIdle()
         && reads.limit.isIdle()
         && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
+  }
+
+  long openBytes() {
+    return openBytes;
   }
 
   /** How long shards are taking to answer, in ticks. */
@@ -102,6 +113,11 @@ final class AdmissionControl {
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
     var open = new OpenRequest(request);
+    openBytes += open.memoryBytes;
+    if (!context.tryToReserve(Coordinator.REQUEST_MEMORY, open.memoryBytes)) {
+      refuse(open, "refused: no memory", context);
+      return null;
+    }
     AdmissionQueue first = firstQueueOf(open);
     if (first.isEmpty() && hasRoom(first)) {
       return offerToShards(open, context);
@@ -154,6 +170,12 @@ final class AdmissionControl {
     }
   }
 
+  /** Frees all that a request has, once it has ended. */
+  void finish(OpenRequest open) {
+    release(open);
+    openBytes -= open.memoryBytes;
+  }
+
   /** A read that waits for its key must not keep out the reads of other keys. */
   void releaseIfRead(OpenRequest open) {
     if (open.permits != null && open.permits.remove(reads)) {
@@ -163,7 +185,9 @@ final class AdmissionControl {
 
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
   boolean isPastDeadline(OpenRequest open, int ticks) {
-    return ticks >= limits.shedding().answerTicks() && shed.include(open.request.client());
+    // It may take a check of the stamp, a lookup and a vote. With less time none could ever end.
+    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks()
+        && shed.include(open.request.client());
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
@@ -288,13 +312,19 @@ final class AdmissionControl {
     }
     context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
     waitingWeight += open.weight;
+    waitingByClient.merge(open.request.client(), 1, Integer::sum);
     queue.add(open);
   }
 
   private OpenRequest dequeue(AdmissionQueue queue) {
     OpenRequest open = queue.next();
-    waitingWeight -= open.weight;
+    stopWaiting(open);
     return open;
+  }
+
+  private void stopWaiting(OpenRequest open) {
+    waitingWeight -= open.weight;
+    waitingByClient.compute(open.request.client(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   private List<AdmissionQueue> shardsOf(OpenRequest open) {
@@ -326,15 +356,17 @@ final class AdmissionControl {
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
         waitingWeight,
+        waitingByClient.size(),
         clientsResend(),
         shed,
         open -> {
-          waitingWeight -= open.weight;
+          stopWaiting(open);
           refuse(open, why, context);
         });
   }
 
-  private static void refuse(OpenRequest open, String why, Context context) {
+  private void refuse(OpenRequest open, String why, Context context) {
+    finish(open);
     context.mark(why);
     context.send(open.request.client(), new Store.Reply(open.request.tag(), new Answer.TryAgain()));
   }

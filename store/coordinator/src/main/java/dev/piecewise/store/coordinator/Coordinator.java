@@ -21,6 +21,12 @@ public final class Coordinator implements Machine<Object> {
     TICK
   }
 
+  /** The node's pool of memory for open requests. */
+  public static final String REQUEST_MEMORY = "requests";
+
+  /** The node's pool of memory for what their unfinished rounds have read. */
+  public static final String RESULT_MEMORY = "results";
+
   private final Settings settings;
   private final Routes routes;
   private final Attempts attempts = new Attempts();
@@ -126,6 +132,8 @@ public final class Coordinator implements Machine<Object> {
     for (OpenRequest open = admission.next(context); open != null; open = admission.next(context)) {
       jobs.admit(open, context);
     }
+    context.nowHolds(REQUEST_MEMORY, admission.openBytes());
+    context.nowHolds(RESULT_MEMORY, jobs.resultBytes());
     boolean busy = jobs.size() > 0 || admission.needsTicks() || routes.needTicks();
     if (busy && !ticking) {
       context.setTimer(Reminder.TICK, settings.tick());

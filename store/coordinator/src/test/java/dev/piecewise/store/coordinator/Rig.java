@@ -11,7 +11,10 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** One coordinator with production settings, whose time passes only when a test says so. */
 final class Rig implements Context {
@@ -23,6 +26,13 @@ final class Rig implements Context {
   final List<Answer> answers = new ArrayList<>();
   final List<Store.Reply> replies = new ArrayList<>();
   final List<Sent> sent = new ArrayList<>();
+
+  /** What it last said that it holds of each pool. */
+  final Map<String, Long> held = new HashMap<>();
+
+  /** Whether its node has room for so much more of a pool. */
+  BiPredicate<String, Long> room = (_, _) -> true;
+
   private Object timer;
   private long nowMillis;
 
@@ -93,6 +103,16 @@ final class Rig implements Context {
   @Override
   public long clockMillis() {
     return nowMillis;
+  }
+
+  @Override
+  public boolean tryToReserve(String pool, long bytes) {
+    return room.test(pool, bytes);
+  }
+
+  @Override
+  public void nowHolds(String pool, long bytes) {
+    held.put(pool, bytes);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Context;
+
 /** Counts the work that a leader has taken on, so that it can turn more away at the door. */
 final class Admission {
   private final Workspace workspace;
@@ -18,6 +20,15 @@ final class Admission {
     return tickets + outbox.heldMessages() < limits.requests()
         && ticketBytes + outbox.heldBytes() < limits.requestBytes()
         && workspace.heldBytes() < 2 * limits.requestBytes();
+  }
+
+  /** Whether there is room for a ticket, both in this shard and on its node. */
+  boolean hasRoomFor(Ticket ticket, Context context) {
+    return hasRoomForNewWork() && context.tryToReserve(Participant.MEMORY, bytesOf(ticket));
+  }
+
+  long heldBytes() {
+    return ticketBytes + outbox.heldBytes() + workspace.heldBytes();
   }
 
   /**

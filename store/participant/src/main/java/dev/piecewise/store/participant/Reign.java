@@ -33,6 +33,7 @@ final class Reign {
   private final Adoption adoption;
   private final OutcomeSearch outcomeSearch;
   private final Frontier frontier = new Frontier();
+  private final Stall stall;
   private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
@@ -60,6 +61,7 @@ final class Reign {
     aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
+    stall = new Stall(desk.outbox, settings.patience());
     patrolPeriod = settings.patience().patrol();
   }
 
@@ -135,6 +137,7 @@ final class Reign {
       }
       case Shard.Decide decide -> {
         voting.abandon(decide.attempt());
+        decisions.dropResults(decide.attempt(), context);
         decisions.decide(decide.attempt(), decide.commit(), context);
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {
@@ -149,7 +152,8 @@ final class Reign {
       case Shard.Count count -> survey(count, count.client(), count.slot(), context);
       case Shard.Probe(var client) -> {
         int node = context.self().node();
-        context.send(client, new Shard.Leader(desk.shard, node, node));
+        int leader = stall.probed() ? Shard.NO_LEADER : node;
+        context.send(client, new Shard.Leader(desk.shard, node, leader));
       }
     }
     moveOn(context);
@@ -238,6 +242,7 @@ final class Reign {
 
   void written(long number, Context context) {
     Map<Bytes, Disk.Change> changes = desk.outbox.written(number, context);
+    stall.end();
     desk.telling.written(number, context);
     desk.workspace.written(number, changes.keySet());
     splitting.written(number, changes.values());
@@ -293,7 +298,8 @@ final class Reign {
   }
 
   private void admit(Ticket ticket, Context context) {
-    boolean room = desk.admission.hasRoomForNewWork() && (ticket.isRead() || !splitting.isBehind());
+    boolean room =
+        desk.admission.hasRoomFor(ticket, context) && (ticket.isRead() || !splitting.isBehind());
     if (accepts(ticket.client, RowKeys.slotIn(ticket.rows().getFirst()), room, context)) {
       desk.admission.begin(ticket);
       voting.expect(ticket);
@@ -477,6 +483,7 @@ final class Reign {
     patrolDue = false;
     decisions.patrol(context);
     voting.patrol(context);
+    stall.patrol();
     if (desk.outbox.hasUnsentChanges()) {
       desk.outbox.flush(context);
     }
@@ -492,6 +499,7 @@ final class Reign {
     }
     surveys.advance(context);
     desk.bodies.advance(context);
+    context.nowHolds(Participant.MEMORY, desk.admission.heldBytes() + desk.bodies.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       forgetting.keepTime(context);
@@ -507,7 +515,10 @@ final class Reign {
     }
     boolean unhurriedChanges = desk.outbox.hasUnsentChanges() && !desk.outbox.isUrgent();
     if (!patrolDue
-        && (unhurriedChanges || voting.waiters() > 0 || !decisions.undecided().isEmpty())) {
+        && (unhurriedChanges
+            || stall.isBeingTimed()
+            || voting.waiters() > 0
+            || !decisions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(Reminder.PATROL, patrolPeriod);
     }

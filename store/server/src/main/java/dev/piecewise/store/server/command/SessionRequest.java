@@ -11,20 +11,45 @@ import java.util.Optional;
  */
 public sealed interface SessionRequest extends Reply.Deferred {
   record Hello(Optional<Integer> protocol, Optional<String> name, Optional<User> user)
-      implements SessionRequest {}
+      implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return name.stream().toList();
+    }
+  }
 
   /** The password has been checked. */
-  record LogIn(User user) implements SessionRequest {}
+  record LogIn(User user) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return List.of();
+    }
+  }
 
-  record Set(Label label, String text) implements SessionRequest {}
+  record Set(Label label, String text) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return List.of(text);
+    }
+  }
 
   /** No sections means all of them. */
-  record Info(List<String> sections) implements SessionRequest {}
+  record Info(List<String> sections) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return sections;
+    }
+  }
 
   enum Ask implements SessionRequest {
     ID,
     NAME,
-    DESCRIPTION
+    DESCRIPTION;
+
+    @Override
+    public List<String> words() {
+      return List.of();
+    }
   }
 
   /** Only an operator may change the cluster. */

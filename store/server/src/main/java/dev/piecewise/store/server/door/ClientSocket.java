@@ -34,17 +34,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's socket: bytes in, calls to its connection, replies back, bytes out. It stops reading
- * while too much is unanswered, and holds up the connection while too much is unread. Everything
- * here runs on the channel's event loop.
+ * while too much is unanswered, and holds up the connection while too much is unread. A client that
+ * reads nothing may be waiting for its own write to end, so that one is read all the same.
+ * Everything here runs on the channel's event loop.
  */
 final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
 
   /** Memory is reported in steps of this size, so ordinary traffic takes no shared lock. */
-  private static final long MEMORY_STEP_BYTES = 16 << 10;
+  static final long MEMORY_STEP_BYTES = 16 << 10;
 
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
+
+  /** After so much of what was kept, the other clients of this thread get a turn. */
+  private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
+
+  /** How long a client may neither read nor be read before it is closed. */
+  private static final int DEADLOCK_SECONDS = 30;
 
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
@@ -62,6 +69,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<Line.Output> outputs) {}
 
+  /** The weight of the replies that wait in the connection, as an event in the pipeline. */
+  record HeldReplies(long bytes) {}
+
   private static final ThreadLocal<RefusalBudget> BUDGET =
       ThreadLocal.withInitial(RefusalBudget::new);
 
@@ -72,15 +82,24 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final Backlog backlog = new Backlog();
+  private final Unparsed unparsed = new Unparsed();
 
   private final UnansweredLimit limit;
 
   private boolean inputEnded;
+  private boolean saidGoodbye;
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+  private long heldReplyBytes;
   private long unsentBytes;
   private long reportedBytes;
+
+  private boolean watchingForStall;
+  private boolean tookReplies;
+
+  /** For how long replies have waited, and the client has taken none. */
+  private int stalledSeconds;
 
   ClientSocket(
       Channel channel,
@@ -96,23 +115,79 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     this.writer = new ReplyWriter(session);
   }
 
+  /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    if (unparsed.isEmpty() && mayParse()) {
+      parse(in, InputAge.ofLatestRead(channel));
+    } else if (!saidGoodbye) {
+      unparsed.add(in, InputAge.ofLatestRead(channel));
+      reportMemory();
+    }
+    channel.config().setAutoRead(wantsInput());
+  }
+
+  private boolean mayParse() {
+    return !saidGoodbye && !resting && !backlog.isFull();
+  }
+
+  private boolean wantsInput() {
+    boolean readsAhead = stalledSeconds > 0 && hasRoomToReadAhead();
+    return !inputEnded && (readsAhead || (unparsed.isEmpty() && mayParse()));
+  }
+
+  private boolean hasRoomToReadAhead() {
+    return unparsed.heldBytes() < shared.clients().readAheadBytes();
+  }
+
+  private void watchForStall() {
+    if (!watchingForStall && unsentBytes > 0 && channel.isActive()) {
+      watchingForStall = true;
+      tookReplies = false;
+      var _ = channel.eventLoop().schedule(this::noteStall, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  private void noteStall() {
+    watchingForStall = false;
+    stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
+    if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
+      LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
+      var _ = channel.close();
+    } else {
+      channel.config().setAutoRead(wantsInput());
+      watchForStall();
+    }
+  }
+
+  private void parseWhatWasKept() {
+    for (int bytes = 0; !unparsed.isEmpty() && mayParse() && channel.isActive(); ) {
+      if (bytes >= PARSED_IN_A_TURN_BYTES) {
+        restFor(0);
+        return;
+      }
+      Unparsed.Chunk chunk = unparsed.take();
+      bytes += chunk.bytes().readableBytes();
+      parse(chunk.bytes(), chunk.since());
+    }
+  }
+
+  private void parse(ByteBuf in, long since) {
     // A client that does not read is held back by its connection, and not given more to read.
     int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
     int refusals = 0;
-    for (Request request; !inputEnded && (request = reader.next(in)) != null; ) {
+    for (Request request; !saidGoodbye && (request = reader.next(in)) != null; ) {
       switch (request) {
         case Request.Words(List<Bytes> words) -> {
-          Parsed parsed = shared.commands().parse(words);
+          Parsed parsed = InputAge.stamp(shared.commands().parse(words), since, channel);
           if (backlog.shed(parsed, most)) {
             refusals++;
           } else {
             add(parsed, RequestReader.weight(words));
           }
         }
-        case Request.Oversized(String reason) ->
-            add(new Call.Refused(Reply.error(reason)), PROBLEM_BYTES);
+        case Request.Oversized(Bytes name, String reason) ->
+            add(CommandTable.refuse(name, Reply.error(reason)), PROBLEM_BYTES);
         case Request.Malformed(String reason) ->
             add(new Parsed.Goodbye(Reply.error("Protocol error: " + reason)), PROBLEM_BYTES);
       }
@@ -120,8 +195,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (refusals > 0) {
       limit.exceeded();
       restFor(BUDGET.get().spend(refusals));
-    } else if (backlog.isFull()) {
-      channel.config().setAutoRead(false);
     }
   }
 
@@ -154,8 +227,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void add(Parsed request, long bytes) {
     backlog.add(request, bytes);
-
-    inputEnded = request instanceof Parsed.Goodbye;
+    saidGoodbye = request instanceof Parsed.Goodbye;
   }
 
   private void deliver(List<Line.Output> outputs) {
@@ -178,6 +250,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Delivery(List<Line.Output> outputs)) {
       deliver(outputs);
+    } else if (event instanceof HeldReplies(long bytes)) {
+      heldReplyBytes = bytes;
+      reportMemory();
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
@@ -195,6 +270,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Does whatever the latest change allows. */
   private void proceed() {
+    parseWhatWasKept();
     List<Call> calls = backlog.takeCalls();
     if (!calls.isEmpty()) {
       connection.accept(new Line.Calls(calls));
@@ -203,7 +279,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       owesRoom = false;
       connection.accept(new Line.Room());
     }
-    channel.config().setAutoRead(!inputEnded && !resting && !backlog.isFull());
+    channel.config().setAutoRead(wantsInput());
     reportMemory();
     if (!answeringItself && channel.isWritable()) {
       takeOwnTurn();
@@ -217,7 +293,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (request instanceof Parsed.Admin question) {
       answeringItself = true;
       var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
-    } else if (inputEnded && backlog.isEmpty()) {
+    } else if ((saidGoodbye || (inputEnded && unparsed.isEmpty())) && backlog.isEmpty()) {
       answeringItself = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
@@ -261,10 +337,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ChannelFuture written = channel.writeAndFlush(out);
     if (!written.isSuccess()) {
       unsentBytes += bytes;
+      watchForStall();
       written
           .addListener(
               _ -> {
                 unsentBytes -= bytes;
+                tookReplies = true;
+                stalledSeconds = 0;
                 reportMemory();
               })
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -273,7 +352,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void reportMemory() {
-    long held = reader.heldBytes() + backlog.heldBytes() + unsentBytes;
+    long held =
+        unparsed.heldBytes()
+            + reader.heldBytes()
+            + backlog.heldBytes()
+            + heldReplyBytes
+            + unsentBytes;
     long rounded = held - held % MEMORY_STEP_BYTES;
     if (rounded != reportedBytes) {
       reportedBytes = rounded;

@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replication;
@@ -204,9 +205,10 @@ public final class StoreNode implements AutoCloseable {
         new DoorSettings(
             address.resolve(),
             config.tuning().allowFlush(),
-            config.retention(),
+            Settings.longestWait(config.retention()),
             token::matches,
-            admin::answer);
+            admin::answer,
+            wiring.clientMemoryBytes());
     try {
       door = new FrontDoor(node, wiring.coordinators(), settings);
     } catch (IOException failure) {

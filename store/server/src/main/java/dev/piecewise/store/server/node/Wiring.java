@@ -34,6 +34,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ final class Wiring {
   private final ClusterConfig config;
   private final ShardMap map;
   private final int node;
+  private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
 
   Wiring(ClusterConfig config, int node) {
     this.config = config;
@@ -100,6 +102,7 @@ final class Wiring {
     var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
     var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
     var participant = dev.piecewise.store.participant.Settings.production(config.retention());
+    var coordinator = Settings.production().withRetention(config.retention());
     return List.of(
         bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
             .storing(Storage.SHARED_LOG)
@@ -110,8 +113,15 @@ final class Wiring {
         bind(
                 Participant.INTERFACES,
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
+            .drawingOn(Map.of(Participant.MEMORY, memory.shards))
             .placedWith("shard"),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, Settings.production())),
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator))
+            .drawingOn(
+                Map.of(
+                    Coordinator.REQUEST_MEMORY,
+                    memory.requests,
+                    Coordinator.RESULT_MEMORY,
+                    memory.results)),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
             .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
@@ -123,6 +133,10 @@ final class Wiring {
                 self.name().equals(SPLITTER)
                     ? new Splitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
                     : new AddressBook(config.nodes().size(), provenance, membership)));
+  }
+
+  long clientMemoryBytes() {
+    return memory.clientBytes;
   }
 
   private Host.Setting hostSetting(boolean foundingConfirmed) {
