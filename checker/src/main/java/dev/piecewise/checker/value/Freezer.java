@@ -15,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 
 /** Flattens an object graph into tokens. Plain values are tokens themselves, and so are shared. */
 final class Freezer {
@@ -161,9 +162,9 @@ final class Freezer {
 
   private void addOrdering(Object container) {
     switch (container) {
-      case TreeMap<?, ?> map -> add(map.comparator());
-      case TreeSet<?> set -> add(set.comparator());
-      case PriorityQueue<?> heap -> add(heap.comparator());
+      case TreeMap<?, ?> map -> addComparator(map.comparator(), map.keySet(), at -> at - 1);
+      case TreeSet<?> set -> addComparator(set.comparator(), set, at -> at - 1);
+      case PriorityQueue<?> heap -> addComparator(heap.comparator(), heap, at -> (at - 1) / 2);
       case EnumMap<?, ?> map -> {
         EnumMap<?, ?> empty = map.clone();
         empty.clear();
@@ -171,6 +172,27 @@ final class Freezer {
       }
       default -> {}
     }
+  }
+
+  /**
+   * A copy is sorted anew, which would repair a collection whose keys have changed in place.
+   *
+   * @param earlier for each place but the first, that of an element which must not be greater
+   */
+  @SuppressWarnings("unchecked")
+  private void addComparator(Comparator<?> order, Collection<?> keys, IntUnaryOperator earlier) {
+    var actual = (Comparator<Object>) (order == null ? Comparator.<String>naturalOrder() : order);
+    int most = keys instanceof PriorityQueue<?> ? 0 : -1;
+    Object[] all = keys.toArray();
+    for (int at = 1; at < all.length; at++) {
+      if (actual.compare(all[earlier.applyAsInt(at)], all[at]) > most) {
+        throw new CannotCopy(
+            where()
+                + " is out of order, since something that it is sorted by has changed. Take an"
+                + " element out before changing it, and put it back afterwards.");
+      }
+    }
+    add(order);
   }
 
   private List<Object> sortedKeys(Set<?> keys) {

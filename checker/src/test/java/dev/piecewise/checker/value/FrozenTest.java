@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -124,6 +125,25 @@ class FrozenTest {
     assertThatThrownBy(() -> Frozen.of(new PriorityQueue<Integer>(Comparator.comparing(due::get))))
         .isInstanceOf(CannotCopy.class)
         .hasMessageContaining("lambda");
+  }
+
+  @Test
+  void aCollectionWhoseKeysHaveChangedInPlaceIsRefused() {
+    Comparator<int[]> byDue = (a, b) -> Integer.compare(a[0], b[0]);
+    int[] first = {1};
+    List<int[]> jobs = List.of(first, new int[] {2}, new int[] {4}, new int[] {3});
+    var heap = new PriorityQueue<>(byDue);
+    var set = new TreeSet<>(byDue);
+    var map = new TreeMap<int[], Integer>(byDue);
+    heap.addAll(jobs);
+    set.addAll(jobs);
+    jobs.forEach(job -> map.put(job, 0));
+    for (Object sorted : List.of(heap, set, map)) {
+      first[0] = 1;
+      assertThat(Frozen.of(sorted).thaw()).hasSameClassAs(sorted);
+      first[0] = 5;
+      assertThatThrownBy(() -> Frozen.of(sorted)).hasMessageContaining("is out of order");
+    }
   }
 
   @Test
