@@ -90,7 +90,7 @@ final class Freezer {
 
   /** A record can be rebuilt only by its constructor, which may undo the checker's order. */
   private static void requireStandInsKept(Object record) {
-    Object copy = new Thawer(new Freezer(record, false).tokens.toArray(), false).next();
+    Object copy = new Thawer(new Freezer(record, false).tokens.toArray(), false).whole();
     if (new Freezer(copy, false).unruly > 0) {
       throw new CannotCopy(
           "The constructor of "

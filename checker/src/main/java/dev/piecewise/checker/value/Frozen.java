@@ -71,12 +71,12 @@ public final class Frozen {
 
   /** A new graph like the one pictured. */
   public Object thaw() {
-    return new Thawer(tokens, false).next();
+    return new Thawer(tokens, false).whole();
   }
 
   /** The same, but every set and map that promises no order iterates the other way round. */
   public Object thawBackwards() {
-    return new Thawer(tokens, true).next();
+    return new Thawer(tokens, true).whole();
   }
 
   @Override

@@ -23,6 +23,10 @@ final class Thawer {
   private final Object[] tokens;
   private final boolean backwards;
   private final List<Object> seen = new ArrayList<>();
+
+  /** Fills the collections whose order may rest on objects that were not yet complete. */
+  private final List<Runnable> postponed = new ArrayList<>();
+
   private int position;
 
   Thawer(Object[] tokens, boolean backwards) {
@@ -34,7 +38,19 @@ final class Thawer {
     return bits instanceof BitSet set ? set.clone() : ((EnumSet<?>) bits).clone();
   }
 
-  Object next() {
+  Object whole() {
+    Object root = next();
+    fillPostponed(0);
+    return root;
+  }
+
+  private void fillPostponed(int from) {
+    List<Runnable> due = postponed.subList(from, postponed.size());
+    due.forEach(Runnable::run);
+    due.clear();
+  }
+
+  private Object next() {
     Object token = tokens[position++];
     if (token instanceof Frozen.Open open) {
       return build(open);
@@ -44,12 +60,16 @@ final class Thawer {
     return token instanceof Frozen.Kept kept ? kept.object : token;
   }
 
-  @SuppressWarnings("unchecked")
   private Object build(Frozen.Open open) {
     Kind kind = open.kind();
     switch (kind) {
       case RECORD, LAMBDA, OPTIONAL -> {
-        return Values.assemble(kind, open.shape(), next(open.parts()), false, backwards);
+        int earlier = postponed.size();
+        List<Object> parts = next(open.parts());
+        if (kind == Kind.RECORD) {
+          fillPostponed(earlier); // Its constructor may look at them.
+        }
+        return Values.assemble(kind, open.shape(), parts, false, backwards);
       }
       case FIXED_LIST, FIXED_SET, FIXED_MAP -> {
         return Values.assemble(kind, null, next(open.parts()), (Boolean) next(), backwards);
@@ -73,16 +93,40 @@ final class Thawer {
         }
       }
       case CLONEABLE -> {}
-      case HASH_MAP, LINKED_MAP, TREE_MAP, ENUM_MAP ->
-          Values.fill(
-              (Map<Object, Object>) object, next(open.parts()), backwards && kind == Kind.HASH_MAP);
       default -> {
-        List<Object> elements = next(open.parts());
-        ((Collection<Object>) object)
-            .addAll(backwards && kind == Kind.HASH_SET ? elements.reversed() : elements);
+        List<Object> parts = next(open.parts());
+        if (asksOtherObjects(object, parts)) {
+          postponed.add(() -> fill(kind, object, parts));
+        } else {
+          fill(kind, object, parts);
+        }
       }
     }
     return object;
+  }
+
+  private static boolean asksOtherObjects(Object container, List<Object> parts) {
+    Comparator<?> order;
+    switch (container) {
+      case TreeMap<?, ?> map -> order = map.comparator();
+      case TreeSet<?> set -> order = set.comparator();
+      case PriorityQueue<?> heap -> order = heap.comparator();
+      case LinkedHashMap<?, ?> _, LinkedHashSet<?> _ -> order = null;
+      default -> {
+        return false;
+      }
+    }
+    return !parts.isEmpty() && (order != null || !Values.isPlain(parts.getFirst()));
+  }
+
+  @SuppressWarnings("unchecked")
+  private void fill(Kind kind, Object container, List<Object> parts) {
+    if (container instanceof Map<?, ?>) {
+      Values.fill((Map<Object, Object>) container, parts, backwards && kind == Kind.HASH_MAP);
+    } else {
+      ((Collection<Object>) container)
+          .addAll(backwards && kind == Kind.HASH_SET ? parts.reversed() : parts);
+    }
   }
 
   @SuppressWarnings({

@@ -146,6 +146,29 @@ class FrozenTest {
     }
   }
 
+  static final class Jobs {
+    final PriorityQueue<Integer> queue = new PriorityQueue<>((a, b) -> dueOf(a) - dueOf(b));
+    final Set<Set<Integer>> batches = new LinkedHashSet<>();
+    final Map<Integer, Integer> due = new TreeMap<>(Map.of(1, 20, 2, 10));
+
+    int dueOf(int job) {
+      return due.get(job);
+    }
+  }
+
+  @Test
+  void aComparatorMayReadAFieldThatIsDeclaredLater() {
+    var jobs = new Jobs();
+    jobs.queue.addAll(List.of(1, 2));
+    var batch = new TreeSet<Integer>(jobs.queue.comparator());
+    batch.addAll(jobs.queue);
+    jobs.batches.add(batch);
+
+    var copy = (Jobs) Frozen.of(jobs).thaw();
+    assertThat(copy.queue.peek()).isEqualTo(2);
+    assertThat(copy.batches.contains(Set.of(1, 2))).isTrue();
+  }
+
   @Test
   void accessOrderIsRefused() {
     assertThatThrownBy(() -> Frozen.of(new LinkedHashMap<>(4, 1, true)))
