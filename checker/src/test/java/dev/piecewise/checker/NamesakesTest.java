@@ -11,7 +11,11 @@ import org.junit.jupiter.api.Test;
 
 class NamesakesTest {
   private static final Check PASSING = between(Idle::new, Idle::new);
-  private static final Check FAILING = PASSING.invariant("never", _ -> false);
+  private static final Check FAILING = holding(false);
+
+  private static Check holding(boolean holds) {
+    return between(Idle::new, Idle::new).invariant("it", _ -> holds);
+  }
 
   @Test
   void aSuiteCannotListOneNameTwice() {
@@ -23,9 +27,10 @@ class NamesakesTest {
   @Test
   void aPlanCannotRestOnACheckWhoseNamesakeRuns() {
     Plan plan = Plan.named("plan").about(FAILING.subject()).by(FAILING);
-    new Argument(plan)
-        .verifyFor(List.of(between(Idle::new, Idle::new).invariant("never", _ -> false)));
-    assertThatThrownBy(() -> new Argument(plan).verifyFor(List.of(PASSING)))
-        .hasMessageContaining("is not the one that a suite lists");
+    new Argument(plan).verifyFor(List.of(holding(false)));
+    for (Check other : List.of(PASSING, PASSING.invariant("it", _ -> true), holding(true))) {
+      assertThatThrownBy(() -> new Argument(plan).verifyFor(List.of(other)))
+          .hasMessageContaining("is not the one that a suite lists");
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
-import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
@@ -11,6 +10,8 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.value.CannotCopy;
+import dev.piecewise.checker.value.Frozen;
 import dev.piecewise.machine.Interface;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,12 +98,27 @@ public final class Argument {
     return List.of(
         Identity.ofParts(all, true),
         check.model().map(model -> Identity.ofParts(model, true)),
-        all.composition().watches().stream().map(Composition.Watch::name).toList(),
-        Stream.of(check.invariants(), check.goals(), check.finishes())
-            .map(conditions -> conditions.stream().map(Condition::name).toList())
+        all.composition().watches().stream().map(it -> named(it.name(), it.factory())).toList(),
+        Stream.of(
+                check.invariants(),
+                check.goals(),
+                check.finishes(),
+                check.constraints(),
+                check.damageGuards(),
+                check.readiness())
+            .map(each -> each.stream().map(it -> named(it.name(), it.predicate())).toList())
             .toList(),
         check.marks(),
         line(check, check.search().getClass().getSimpleName()));
+  }
+
+  /** A lambda is known by its class, and by what it captures if that can be copied. */
+  private static List<Object> named(String name, Object lambda) {
+    try {
+      return List.of(name, Frozen.of(lambda));
+    } catch (CannotCopy _) {
+      return List.of(name, lambda.getClass());
+    }
   }
 
   private List<Identity> partsOf(Piece piece) {
