@@ -230,7 +230,12 @@ class MisbehavingHandlerTest {
 
     @Override
     public void receive(Object message, Context context) {
-      known = NAMES.contains(((String) message).substring(1));
+      String name = (String) message;
+      String[] all = {name};
+      known = NAMES.contains(name.substring(1));
+      known |= NAMES.contains(name + "e");
+      known |= NAMES.contains(all[all.length - 1]);
+      known |= NAMES.contains(new StringBuilder(name).reverse().toString());
     }
   }
 

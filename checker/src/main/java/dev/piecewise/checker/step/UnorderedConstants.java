@@ -3,11 +3,16 @@ package dev.piecewise.checker.step;
 import dev.piecewise.checker.value.Values;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.StackInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -54,7 +59,20 @@ final class UnorderedConstants {
     int above = 0;
     for (Instruction next : after) {
       switch (next) {
-        case LoadInstruction _, ConstantInstruction _ -> above++;
+        case LoadInstruction _, ConstantInstruction _, NewObjectInstruction _ -> above++;
+        case StackInstruction copy when copy.opcode() == Opcode.DUP -> {
+          if (above++ == 0) {
+            return false;
+          }
+        }
+        case OperatorInstruction operator -> above -= isUnary(operator) ? 0 : 1;
+        case ArrayLoadInstruction _ -> above--;
+        case InvokeDynamicInstruction call -> {
+          above -= call.typeSymbol().parameterCount();
+          if (above++ < 0) {
+            return false;
+          }
+        }
         case FieldInstruction field when field.opcode() == Opcode.GETSTATIC -> above++;
         case FieldInstruction field when field.opcode() == Opcode.PUTFIELD -> {
           return above == 0;
@@ -75,6 +93,10 @@ final class UnorderedConstants {
       }
     }
     return false;
+  }
+
+  private static boolean isUnary(OperatorInstruction operator) {
+    return operator.opcode() == Opcode.ARRAYLENGTH || operator.opcode().name().endsWith("NEG");
   }
 
   private static Object valueOf(FieldInstruction read, ClassLoader loader) {
