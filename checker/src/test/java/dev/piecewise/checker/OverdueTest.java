@@ -57,22 +57,28 @@ class OverdueTest {
   @Test
   void aViolationDoesNotWaitForItsConfirmation() {
     int patience = 5_000;
-    var asked = new AtomicInteger();
-    Check check =
-        between(Ticker::new, Idle::new)
-            .patience(patience)
-            .finishes(
-                "never",
-                _ -> {
-                  if (asked.incrementAndGet() > 4 * (patience + 1)) {
-                    LockSupport.parkNanos(100_000_000);
-                  }
-                  return false;
-                })
-            .search(Search.deep(Bounds.standard(), 1, 1, Search.Strategy.UNIFORM));
-    Result result = check.run(HURRIED);
-
-    assertThat(result.violation().orElseThrow().headline()).isEqualTo("progress: never");
-    assertThat(result.trace()).isPresent();
+    int toFindIt = 4 * (patience + 1);
+    // On a busy machine the time may be up before anything is found, which shows nothing.
+    for (Duration time = HURRIED.time(); ; time = time.multipliedBy(2)) {
+      var asked = new AtomicInteger();
+      Check check =
+          between(Ticker::new, Idle::new)
+              .patience(patience)
+              .finishes(
+                  "never",
+                  _ -> {
+                    if (asked.incrementAndGet() > toFindIt) {
+                      LockSupport.parkNanos(100_000_000);
+                    }
+                    return false;
+                  })
+              .search(Search.deep(Bounds.standard(), 1, 1, Search.Strategy.UNIFORM));
+      Result result = check.run(HURRIED.time(time));
+      if (result.verdict() != Verdict.INCONCLUSIVE || asked.get() > toFindIt) {
+        assertThat(result.violation().orElseThrow().headline()).isEqualTo("progress: never");
+        assertThat(result.trace()).isPresent();
+        return;
+      }
+    }
   }
 }
