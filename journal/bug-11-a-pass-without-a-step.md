@@ -14,3 +14,5 @@ one of its goals is inconclusive; before, one reached goal was enough. The plan 
 It now expects `INCONCLUSIVE` of that one, and `SAMPLED` of the same search without the goal.
 
 **Cost.** A short `--time` ends as inconclusive more often. The searches themselves are the same.
+
+**Review.** An independent review reran the script, which passes, and read each way to a verdict, for libraries too. It found no pass without a run.

@@ -20,3 +20,5 @@ The script that first showed the bug could not tell on a quick machine: its spli
 directory had not yet noticed the paused node. With a wait of 4 s before the split, the old code exits with 0 and the new code with 1.
 
 **Cost.** None for a node. Older excerpts cannot be replayed.
+
+**Review.** An independent review reran the script with that wait, and `conform` exits with 1. It read each guide's last step, and tried no other recording.

@@ -14,3 +14,6 @@ The copy of a `List.of` that holds sets or mutable objects was too lenient as we
 **Cost.** A field may no longer hold `Comparator.comparing(…)`, even one that captures nothing. Each `LinkedHashMap` is cloned when it is frozen.
 
 **Left.** An exhaustive search takes `List.of(1)` and `Stream.of(1).toList()` for one state, though only the first throws on `contains(null)`.
+
+**Review.** An independent review reran the script, which passes. It found two other copies that behave differently: [B90](bug-90-comparator-reads-a-later-field.md)
+and [B91](bug-91-keys-that-change-in-place.md). `known-issues/run B13` shows what is left: the machine is `exhausted` if the lenient list is met first.

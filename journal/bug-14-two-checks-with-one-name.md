@@ -11,4 +11,8 @@ also compares each check of a plan with the one that will run: its pieces as the
 
 **Cost.** The machines of a plan's checks are built once more when the plan is verified.
 
-**Left.** Predicates and monitors are compared by name, since a plan may build its checks anew and lambdas have no equality.
+**Left.** A predicate that cannot be copied, such as one from `Predicate.not`, is compared only by its name and class. `known-issues/run B14` shows it.
+Of a staged search, only the last bounds are compared.
+
+**Review.** An independent review reran the script, which passes. But predicates and monitors were compared by name alone, so a namesake with another
+invariant of the same name still stood in for a failing check. They are now also compared by their lambda's class and by what it captures. `NamesakesTest` fails without that.

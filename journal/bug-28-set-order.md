@@ -13,3 +13,6 @@ refuses a read of such a static set or map, unless the value goes straight to a 
 **Cost.** Both refusals also meet code whose order does not matter. The scan initializes the classes whose constant sets it reads.
 
 **Left.** A set that a handler makes and iterates within one step, or that lies inside a static record, is still not seen.
+
+**Review.** An independent review reran the script, which passes. The scan also refused plain lookups: [B92](bug-92-lookups-were-refused.md).
+`known-issues/run B28` shows both of the routes that are left.

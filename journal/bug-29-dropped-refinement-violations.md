@@ -11,3 +11,5 @@ the search goes on in the hope of a certain violation, and otherwise ends as inc
 **Test.** `LargeModelTest`.
 
 **Cost.** Correct code is inconclusive if its model is that large and an explanation is hard to find. Once a run follows one explanation, it no longer notices that another model state would reject an input.
+
+**Review.** An independent review reran the script, which passes, and read each place that gives up on a run. Only a run that the time ends is still dropped, and it does not count.

@@ -12,3 +12,5 @@ is judged as a deep search would judge it. The bounds are in an array by hash, w
 **Cost.** 16 bytes more for each state while a patience is checked.
 
 **Left.** The first walk still fires timers in any order, as [semantics.md](../docs/semantics.md) says.
+
+**Review.** An independent review reran the script, which passes, and read how the bounds are kept across threads and collisions. It found no fault.

@@ -9,3 +9,5 @@
 **Test.** `LauncherTest`.
 
 **Cost.** The assertions of a library under test now run too.
+
+**Review.** An independent review reran the script, which passes. One more cost: nodes run without `-ea`, so the side effects of an `assert` happen in checks and not in nodes.

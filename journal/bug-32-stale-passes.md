@@ -14,3 +14,5 @@ A replay in which no step is possible is undecided, an undecided replay stays so
 
 **Left.** A trace that is stale only in part still passes `staysFixed`. A fix also makes later steps impossible, so the two cannot be told apart without the bug.
 For the store's traces, `OldBugsTest` puts each bug back.
+
+**Review.** An independent review reran the script, which passes. `known-issues/run B32` shows what is left: a message changes, the bug stays, and the old trace replays with exit code 0.

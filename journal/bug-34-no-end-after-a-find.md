@@ -13,3 +13,6 @@ visible trace is abandoned by itself, so the rest of a diagnosis goes on. No dia
 **Cost.** A violation that is found late may have a long trace, which has not been run a second time. Judging a hang can take longer than the time that is left, and the check is then inconclusive.
 
 **Left.** A command can still end about 20 s after its time: 10 s for the search, and 10 s for the trace. Writing a trace is not limited, nor is shortening that of a library.
+
+**Review.** An independent review reran the script, and all four cases end. A factory that never returns still keeps `check --time 15s` going for over 50 s;
+that is part of [B33](bug-33-no-report-or-no-replay.md). `OverdueTest` could have failed on a busy machine, and was [changed](changed-tests.md#the-checkers-fixes-since-faa236d).

@@ -17,3 +17,5 @@ a write that never commits are still violations. The script that first showed th
 leaders were killed and paused and a shard was split, passed three checks of the running cluster and one of all 977,113 messages.
 
 **Cost.** One more small record for each write within one shard, while recording. The recording's format is now 2, and older ones are not judged.
+
+**Review.** An independent review reran the script on the merged code, where it passes, and read the guide. It tried no other load.

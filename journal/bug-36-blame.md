@@ -18,3 +18,6 @@ so the real log could not follow even its first election, and the model was call
 **Left.** Without an earlier pass, a failure to steer still blames the model. `RealTable` still builds its log model without spares, so a diagnosis of that placement check may report the unrelated promise.
 The diagnosis of `too-strict-table-model` now needs three real elections, which steering finds by luck. It was confirmed in 6 of 6 runs on four cores, but in only 2 on the first trace.
 Aiming more often at the nodes that send later gave 4 of 6, and was dropped.
+
+**Review.** An independent review reran the script. After a clean pass, both bugs are blamed on placement. Unchanged code still breaks "members run replicas" with real tables,
+and `known-issues/run B36` shows that. It also plants a bug with no earlier pass, but in one run of each bug the finding was `undecided`, and no model was blamed.

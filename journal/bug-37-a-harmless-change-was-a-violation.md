@@ -9,3 +9,5 @@
 **Test.** `FoundingStagesTest`, which looks at the bounds; planting the patch and running the check would add much to CI.
 
 **Cost.** None was seen.
+
+**Review.** An independent review reran the script, which passes.

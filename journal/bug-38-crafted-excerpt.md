@@ -12,3 +12,5 @@ Anything else ends with exit code 2. A file can still make `replay` use much tim
 `ConformTest` and `UnfinishedRecordingTest` still replay excerpts of all three models.
 
 **Cost.** The excerpt of another system replays only if its classes are in or below the package of a listed suite, or through `Excerpt.replay` with its packages.
+
+**Review.** An independent review read the filter, and each other place that loads a class by name, and found no way round. A trace can still name any `Suite` on the class path, which is then constructed.

@@ -140,3 +140,19 @@ An independent review found four changes to the tests of admission control that 
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The checker's fixes since faa236d
+
+An independent review read the changes to tests that came with B11 to B14 and B28 to B38.
+
+| Change | Judgement |
+|---|---|
+| `AgendaTest` expects `INCONCLUSIVE` of a search that was cut off and missed its goal | Stricter. The old `SAMPLED` was part of B11, and is still demanded of the same search without the goal |
+| The comparators of `FrozenTest`'s fixture and of `ConnectionModel` are lambdas | As strict. The orders are the same, and a new test demands that the old form is refused |
+| `CheckAndReplayTest.aPlanPrintsWhatItRestsOn`; `ConformanceTest` | Stricter. They add assertions, and follow a new signature |
+| The search for the start of `DuplicateIdChecks` has four timers, not none | As strict. It bounds only the way to a starting state. The goal and the bounds from there are the same |
+| `FoundingStagesTest` is new | It demands only that some timer is allowed, not that four are enough. B37's script, which plants the patch, passes |
+| `OverdueTest` had to find its violation within 3 s | It could have failed on a busy machine, though it was not seen to. The review gave it twice the time whenever a run ends before its slow part begins. A run that gets there is judged as before |
+| The review changed `NamesakesTest` | Its check that must be accepted is now built by the same code as the plan's, and two more must be refused |
+
+`StoppedEarlyTest`, `LargeModelTest` and `LauncherTest` do not depend on a clock. `OddFaultsTest` would fail only if a handler got no core for 2 s while the watchdog ran.

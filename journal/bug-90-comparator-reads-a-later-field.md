@@ -1,0 +1,15 @@
+# B90: a copy sorted its queue before the comparator's fields were there
+
+**How it showed.** An independent review of [B13](bug-13-copies-that-behave-differently.md) wrote the lambda that its refusal asks for. The lambda read a field that is declared after the queue.
+A wrong machine was `exhausted`, and the right one failed.
+
+**Cause.** A copy's fields are set in order, and each collection was filled at once. The comparator saw `false` or null in the fields that were still to come.
+
+**Fix.** A sorted or linked collection is filled last if it has a comparator, or if its keys are not plain values.
+
+**Test.** `FrozenTest.aComparatorMayReadAFieldThatIsDeclaredLater`.
+
+**Cost.** None was measured.
+
+**Left.** A collection inside a record is filled before the record is constructed, since the constructor may read it. `known-issues/run B90` shows that the wrong machine then still passes.
+Nor can a comparator read a later collection that is itself filled last.

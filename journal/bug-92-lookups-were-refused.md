@@ -1,0 +1,11 @@
+# B92: a lookup in a constant set was refused if its key was computed
+
+**How it showed.** After the fix of [B28](bug-28-set-order.md), a machine that asks `NAMES.contains(name + "e")` was said to see the order of `NAMES`.
+
+**Cause.** The scan follows the set down the operand stack, and gave up at arithmetic, concatenation, `new` and arrays.
+
+**Fix.** It follows those too.
+
+**Test.** `MisbehavingHandlerTest.aConstantSetMayBeAskedButNotIterated`.
+
+**Cost.** None. A key with a branch in it, such as `a ? b : c`, is still refused, and has to go into a variable first.
