@@ -26,3 +26,11 @@ this, because new members start empty too, and a power cut at the end of a move 
 not deposed. If the forced replica restarts before the others have copied it, `recover` has to force it again.
 
 **What remains.** Two disks that both go back to before a write, tables included, leave no evidence of it. They cannot be told from a power cut.
+
+**Review.** An independent review tried about 25 mixes of current, old and lost logs and tables. No group served a wrong answer by itself, but it found four faults around `recover`:
+
+- It compared by position alone, and so preferred a tail that never committed to two surviving tables. A log now reports that a table has contradicted it (`SurvivingReplicasTest`).
+- A split that only the tables remembered was made again, and its child got empty logs below their floors. `recover` now forces such a child too, even if it appears during reconciliation
+  (`RecoverTest.aChildThatOnlyTheTablesRememberIsRestartedFromThem`).
+- `status` said only to wait if a single restarted member lacked writes, though every member is needed then (`DiagnosisTest`).
+- `recover` never ends if no survivor has a log. That is [still open](bug-88-no-survivor-has-a-log.md).

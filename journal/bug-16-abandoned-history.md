@@ -16,3 +16,6 @@ It takes the route of the cold restore. The routes through `recover` and the wro
 **The fix left to try.** Keep a list of random history ids in the chart and its fingerprint. Add one at each forced recovery, and at each reign that all members had to
 elect. A host whose chart is no ancestor of a confirmed one must stop, or start empty. Accept a recalled chart only during `recover`, and refuse an operator's clock that
 is far from the nodes' own.
+
+**Why it was not built with the other changes to elections.** Three questions are unanswered. Nothing says which of two histories is right if a directory of [former nodes](bug-26-former-nodes-that-are-cut-off.md)
+confirms the wrong one. A forced directory may hold a draft that never committed. And `recover` itself has to work with hosts whose histories have diverged. Logs also need terms that no other history uses.

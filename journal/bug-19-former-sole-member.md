@@ -7,12 +7,16 @@ did the same if it started first after a power cut, and went on once the others 
 
 **Cause.** A sole member is a quorum by itself. It was stopped only by a topology that already showed other members, and only before its first election.
 
-**Fix.** A restarted sole member stands only once every node of a move in progress supports it. Those nodes refuse if their logs or tables show a later commit. [The epoch of the last move](bug-02-shard-moved-back.md)
+**Fix.** A restarted sole member is elected only once every node of a move in progress has voted for it. Those nodes refuse if their logs or tables show a later commit. [The epoch of the last move](bug-02-shard-moved-back.md)
 also applies to a leader, which steps down when it learns a later one. A host that is asked by a node with a later topology asks back, and so learns it.
 
-**Tests.** `store.former-sole-member.mid-move`, with the trace `sole-member-ignores-its-guests`. The script of the move in progress passes.
+**Tests.** `store.former-sole-member.mid-move`, with the traces `sole-member-ignores-its-guests` and `sole-member-counts-an-old-support`. The script of the move in progress passes.
 
 **Cost.** If a node that a move is bringing in has died, a restarted sole member waits for it, or for `recover`.
 
 **What remains.** If the old disk knows no other node and starts first, it serves until one of them reaches it. What it acknowledges meanwhile is lost. That is the case which cannot be told from a power
 cut, and its script is among the known issues.
+
+**Review.** The first fix asked those nodes only in the poll. An independent review broke it with a new seed of the same check: a support that answered a poll from before the crash still counted.
+A vote names the candidate's incarnation, so they now vote too. Such a node also votes for a shorter log, if its own log names the candidate as the only member and it knows of no commit beyond
+the candidate's. Otherwise a tail that the member had sent but not synced would stop it for good. The review also found that `status` did not name the node that the member waits for (`DiagnosisTest`).

@@ -10,3 +10,5 @@ has no table, the shard starts empty, and the command says so. The damaged store
 **Test.** `RecoverTest.recoveryEndsThoughTheLatestTablesAreLost`, for both cases. Both modes of the script pass.
 
 **Cost.** The log entries after the gap are given up, since they need the rows before it.
+
+**Review.** An independent review found that `recover` still waits for ever if it is [the logs that are all lost](bug-88-no-survivor-has-a-log.md).

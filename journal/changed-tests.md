@@ -169,3 +169,16 @@ An independent review read the changes to tests that came with B11 to B14 and B2
 | The review changed `NamesakesTest` | Its check that must be accepted is now built by the same code as the plan's, and two more must be refused |
 
 `StoppedEarlyTest`, `LargeModelTest` and `LauncherTest` do not depend on a clock. `OddFaultsTest` would fail only if a handler got no core for 2 s while the watchdog ran.
+
+# The changes for the floors, and for `recover`
+
+An independent review read these against faa236d.
+
+| Change | Judgement |
+|---|---|
+| `DamageChecks` drops two limits on damage, and `two-lost-logs-at-any-time` always runs | Stricter |
+| `ForcedRestartChecks` has two more checks | As strict. None of them salvages |
+| `FormerReplicaChecks` demands the mark of the new mechanism in place of the old one's | As strict, with the same invariants |
+| `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
+| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
+| Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
