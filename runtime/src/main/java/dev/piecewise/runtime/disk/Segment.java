@@ -311,16 +311,23 @@ final class Segment {
 
   /**
    * Whether a block was begun beyond {@link #end}. No block is begun until the one before it is
-   * synced, so this is what tells damage from a torn tail.
+   * synced, so this is what tells damage from a torn tail. Either end of that block will do, since
+   * it may be torn itself.
    */
   boolean hasLaterBlock() throws IOException {
     long size = file.size();
     for (long page = end + PAGE_BYTES; page + Long.BYTES <= size; page += PAGE_BYTES) {
-      if (read(page, Long.BYTES).getLong() == stampAt(page)) {
+      if (read(page, Long.BYTES).getLong() == stampAt(page) || endsLaterBlock(page)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean endsLaterBlock(long page) throws IOException {
+    ByteBuffer trailer = read(path, file, page + PAGE_BYTES - Long.BYTES, Long.BYTES);
+    long start = trailer == null ? 0 : ~trailer.getLong() ^ salt;
+    return start > end && start <= page && start % PAGE_BYTES == 0;
   }
 
   /** Gives a block its header and label, and writes it. Only the array's payload is kept. */

@@ -78,6 +78,16 @@ class LogSalvageTest {
     }
   }
 
+  /** The label of the torn block shows that the damaged one was synced. */
+  @Test
+  void damageBeforeATornBlockThatLacksItsHeaderIsNotTakenForTorn() throws IOException {
+    byte[] bytes = write(true);
+    bytes[new String(bytes, ISO_8859_1).indexOf("a3")] ^= 1;
+    Arrays.fill(bytes, 4 * PAGE_BYTES, 4 * PAGE_BYTES + 512, (byte) 0);
+    Files.write(file(), bytes);
+    assertThat(salvage(new HashSet<>())).isEqualTo(Map.of("b", "b3", "c", "c2"));
+  }
+
   /** Cutting it off as torn would leave a hole, since it may hold rows that the cleaner moved. */
   @Test
   void aDamagedLastBlockThatLetASegmentGoIsNotTakenForTorn() throws IOException {
