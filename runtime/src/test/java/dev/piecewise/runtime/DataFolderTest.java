@@ -16,9 +16,12 @@ import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -138,6 +141,23 @@ class DataFolderTest {
       flip(file, run == 1 ? 5 : random.nextLong(Files.size(file)));
       assertThat(emptied()).isEmpty();
     }
+  }
+
+  /** RocksDB would take the ones for a torn tail, and delete the files that it then cannot know. */
+  @Test
+  void aBadSectorAtTheEndOfTheManifestIsNotTakenForATornWrite() throws Exception {
+    Path table = data.resolve("table");
+    Path manifest = table.resolve(Files.readString(table.resolve("CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    ByteBuffer records = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int last = 0;
+    for (int at = 0; at < bytes.length; at += 7 + records.getShort(at + 4)) {
+      last = at;
+    }
+    Arrays.fill(bytes, last, bytes.length, (byte) 0xff);
+    Files.write(manifest, bytes);
+    assertThat(emptied()).containsExactly(TABLE_A, TABLE_B);
+    assertThat(fileWith(valueOf(TABLE_B, SECOND), "table.damaged-1")).exists();
   }
 
   @Test

@@ -166,7 +166,7 @@ final class RocksFiles {
       if (!isGoodRecord(block, start)) {
         boolean cutOff =
             endOfRecord(block, start) > block.length
-                && block.length < MANIFEST_BLOCK_BYTES
+                && endOfRecord(block, start) <= MANIFEST_BLOCK_BYTES
                 && !hasPrefixWith(checksumOfRecord(block, start), block, kindAt(start));
         return cutOff ? -1 : start;
       }
