@@ -48,8 +48,9 @@ class DamageTest {
       awaitRepair(cluster, 0, "log", "table");
 
       long pid = cluster.status().nodes().get(1).pid();
-      flipAll(cluster.data(1), ".log");
+      flipBothHeaders(cluster.data(1).resolve("log"));
       awaitRepair(cluster, 1, "log");
+      assertThat(logOf(1)).contains("replicas: all.");
       flipAll(cluster.data(1), ".sst");
       awaitRepair(cluster, 1, "table");
       assertThat(cluster.status().nodes().get(1).pid()).isEqualTo(pid);
@@ -163,6 +164,30 @@ class DamageTest {
     }
   }
 
+  /** The first write of a founder's log is its copy of the topology. */
+  @Test
+  void damageToTheTopologyOnEveryNodeLosesNothing() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      try (var client = cluster.connect(0)) {
+        assertThat(client.call("SET", "precious", "yes")).isEqualTo(new Reply.Status("OK"));
+      }
+      cluster.run("split", 0).succeeds();
+      cluster.killAll();
+      for (int node = 0; node < 3; node++) {
+        flip(cluster.data(node).resolve("log/%016x.log".formatted(0)));
+        cluster.start(node);
+      }
+      for (int node = 0; node < 3; node++) {
+        awaitRepair(cluster, node, "log");
+        assertThat(logOf(node)).contains("replicas: placement desk/");
+      }
+      cluster.await("both halves serve", status -> status.count(Health.HEALTHY) == 2);
+      try (var client = cluster.connect(0)) {
+        assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
+      }
+    }
+  }
+
   @Test
   void theFirstNodeOfAClusterThatHasGrownRepairsItself() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1, "--balance-after", "1")) {
@@ -236,6 +261,16 @@ class DamageTest {
             flip(path);
           }
         }
+      }
+    }
+  }
+
+  /** Such a log cannot be salvaged, so every replica on the node loses its own. */
+  private static void flipBothHeaders(Path log) throws IOException {
+    try (Stream<Path> files = Files.list(log)) {
+      for (Path path : files.filter(each -> each.toString().endsWith(".log")).toList()) {
+        flip(path, 9);
+        flip(path, 2048 + 9);
       }
     }
   }

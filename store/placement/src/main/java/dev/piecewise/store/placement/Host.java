@@ -151,6 +151,9 @@ public final class Host implements Machine<Object> {
       case Post.QueryReply reply -> {
         boolean caughtUp = hear(reply.news(), context);
         if (caughtUp && reply.incarnation() == context.incarnation()) {
+          if (sync != null && chart.equals(Chart.NONE)) {
+            sync.noteBlank(reply.node());
+          }
           stopWaitingFor(List.of(reply.node()), context);
         }
       }
@@ -188,6 +191,7 @@ public final class Host implements Machine<Object> {
         tellTheRemoved(context);
         if (sync != null) {
           sync.tick();
+          takeTheSeedIfNobodyHasAChart(context);
           sync.askAll(chart, context);
           finishSyncIfDue(context);
         } else if (reportedTo == Post.HEARSAY) {
@@ -231,6 +235,14 @@ public final class Host implements Machine<Object> {
       }
     }
     return caughtUp;
+  }
+
+  /** A host without a chart starts no replica, not even one of the directory, which has a chart. */
+  private void takeTheSeedIfNobodyHasAChart(Context context) {
+    if (chart.equals(Chart.NONE) && sync.mayTakeTheSeed()) {
+      context.mark("founding chart taken");
+      adopt(setting.seed(), context);
+    }
   }
 
   private void stopWaitingFor(List<Integer> nodes, Context context) {

@@ -32,6 +32,9 @@ final class TopologySync {
   /** Those that were asked back since the last tick. */
   private final TreeSet<Integer> askedBack = new TreeSet<>();
 
+  /** Those that had no topology when they answered. */
+  private final TreeSet<Integer> blank = new TreeSet<>();
+
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
@@ -74,6 +77,22 @@ final class TopologySync {
         && !chart.equals(Chart.NONE)
         && !mayBeForeign(chart)
         && awaited(chart).size() <= mayBeSilent;
+  }
+
+  void noteBlank(int node) {
+    blank.add(node);
+  }
+
+  /**
+   * Whether a host without a topology may go back to the seed, since no other has one either. Each
+   * group must be on every node, or the seed could list replicas that their groups have left.
+   */
+  boolean mayTakeTheSeed() {
+    int nodes = seed.members().size();
+    return ticksLeft == 0
+        && nodes > 1
+        && seed.members().stream().allMatch(node -> node.id() == self || blank.contains(node.id()))
+        && seed.groups().stream().allMatch(group -> group.members().size() == nodes);
   }
 
   private boolean mayBeForeign(Chart chart) {
