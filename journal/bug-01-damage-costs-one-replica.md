@@ -29,8 +29,19 @@ loses both stores whole. The test of two damaged logs flips the bit in the entry
 **Cost.** The log is in format 3 and the table in format 2. Each write takes about 20 more bytes and a second checksum, and each block about 50 more; the effect on speed was not measured. A
 salvage of the log needs room for its live rows. A salvage of the table reads all of the node's files while the node is down.
 
-**What remains.** These still cost the whole store: a segment that is missing or cut short; the loss of a segment's first page, of its last block or of two blocks in a row; and more than
+**What remains.** These still cost the whole store: an older segment that is missing or cut short; the loss of a segment's first page, of an older segment's last block or of two blocks in a row; and more than
 one bad bit in a record of the manifest. Only a RocksDB for each replica would end the last.
 
-A node's copy of the topology is a disk of the log too. With a flipped bit in that copy on two nodes of three, the cluster healed. With one on all three it stayed unavailable, though the directory's own
-replicas were intact: a host with no topology starts no replica. No row is erased then, and mending any one node's log cures it in principle; that was not tried.
+Damage at the very end of the newest segment cannot be told from a power cut. So a damaged last block, lost pages after which no block is left, or a newest segment that is cut short or missing
+leave an older disk instead, as they always did. That is safe on one replica of a shard. A node's copy of the topology is a disk of the log too, and damage to every copy is [B76](bug-76-every-topology-is-damaged.md).
+
+**Review.** An independent review ran 8,790 random histories of a log, with up to seven restarts each, torn sectors, one or two flipped bits and lost pages, and compared each owner's disk with what was written.
+It flipped a bit at 200 places of a table file, the whole footer among them. And it damaged three processes nine times under load, in different shards of all three at once or anywhere on one, with eight kills in the middle of
+a salvage; the audit of 25,140 transactions passed. No disk appeared that had never existed. It found three faults, and each fix has a test that failed without it.
+
+- A damaged block passed for torn if the block after it was torn and lacked its first sector, so a synced write was dropped without a word. The later block's label now counts as evidence too
+  (`LogSalvageTest.damageBeforeATornBlockThatLacksItsHeaderIsNotTakenForTorn`). If neither end of the later block is left, nothing can tell, and the histories above leave that case out.
+- A page of ones at the end of the manifest passed for a torn record: see [B69](bug-69-bad-disk-is-never-replaced.md).
+- Three nodes that had each lost their topology stayed unavailable: see B76.
+
+The scripts of [B3](bug-03-table-ahead-of-its-log.md) flip a byte that is now the topology's. Copies that flip a bit in an entry of the shard's log pass.

@@ -5,12 +5,14 @@
 **Cause.** Only the folder's `owner` files named the founding, and a store can be restored without them.
 
 **Fix.** Each segment's header holds the same claim as those files: the node's id and the cluster's identity. The table has it as the name of an empty column family, which can be read
-without opening the database. A store with another claim is refused before anything in it is written or salvaged. A founder's stores are made before the founding has an id, so they
+without opening the database. A store with another claim is refused before anything in it is written or salvaged, except that a table's damaged manifest or `CURRENT` is mended first, since the claim is read from them. A founder's stores are made before the founding has an id, so they
 carry the identity without it until their first start; until then they hold only the founding rows.
 
 **Test.** `DataFolderTest.aStoreOfAnotherClusterIsRefusedAndLeftAsItIs`, for each store, failed before the fix. Both scripts that showed the bug pass.
 
 **Cost.** The change of formats that is described in [the fix for damage](bug-01-damage-costs-one-replica.md). A store of another node of the same cluster is refused too.
+
+**Review.** An independent review read the code and reran both scripts, which pass. It corrected the claim above about a table that is both foreign and damaged.
 
 ## Foreign folders that heard only from each other
 

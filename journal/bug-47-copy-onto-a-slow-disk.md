@@ -11,3 +11,5 @@ receiving the earlier chunks again, which a copy has always allowed.
 The script that showed the bug passes.
 
 **Cost.** None was measured. A restart of the copier still begins its copies again, and so does a leader that has cut its log beyond the copy's first chunk.
+
+**Review.** An independent review followed every step that changes the table between two copies, and found that each forgets the earlier chunks. The script passes.

@@ -10,3 +10,6 @@
 The script that does so passes.
 
 **Cost.** A table that can never be opened now leaves a node that was running waiting, with one warning, instead of ending it. A first start is still refused.
+
+**Review.** An independent review reran the script, which passes. It also looked for damage that would now pass for a passing fault and keep a node waiting: a flipped bit at each of 200 places of a table file
+cost just that replica.

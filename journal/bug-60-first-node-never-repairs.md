@@ -10,3 +10,5 @@ since it is in the log that may be damaged.
 **Test.** `DamageTest.theFirstNodeOfAClusterThatHasGrownRepairsItself` failed before the fix. Both scripts that showed the bug pass.
 
 **Cost.** One more file in that node's folder.
+
+**Review.** An independent review read the change and reran both scripts, which pass. It found no fault.

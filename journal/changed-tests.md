@@ -140,3 +140,16 @@ An independent review found four changes to the tests of admission control that 
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The fixes for damaged disks
+
+An independent review read the changes since faa236d to these tests.
+
+| Change | Verdict |
+|---|---|
+| `DamageTest` flips byte 30 of a log's first block instead of byte 9 | Weaker in one place, and put back. A running node used to lose every replica's log under load, and now lost only its topology. The test flips both headers there, and demands that all disks were emptied |
+| Its test of two damaged logs flips the entry itself, after one more write | As strict. The old flip was not in the last block either |
+| `awaitRepair` demands the folder that it used to forbid | The opposite on purpose (B21) |
+| `SharedLogTest` replays a payload without a header | As strict: the same 22 bytes |
+| `FirstRowsTest` names format 2 | As strict |
+| `PacingTest` expects the row `copied` in a copy | As strict: it still compares every row |
