@@ -182,3 +182,15 @@ An independent review read these against faa236d.
 | `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
 | Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
 | Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
+# The fixes for damaged disks
+
+An independent review read the changes since faa236d to these tests.
+
+| Change | Verdict |
+|---|---|
+| `DamageTest` flips byte 30 of a log's first block instead of byte 9 | Weaker in one place, and put back. A running node used to lose every replica's log under load, and now lost only its topology. The test flips both headers there, and demands that all disks were emptied |
+| Its test of two damaged logs flips the entry itself, after one more write | As strict. The old flip was not in the last block either |
+| `awaitRepair` demands the folder that it used to forbid | The opposite on purpose (B21) |
+| `SharedLogTest` replays a payload without a header | As strict: the same 22 bytes |
+| `FirstRowsTest` names format 2 | As strict |
+| `PacingTest` expects the row `copied` in a copy | As strict: it still compares every row |
