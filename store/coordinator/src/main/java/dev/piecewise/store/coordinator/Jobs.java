@@ -244,7 +244,7 @@ final class Jobs {
     } else if (job.roundTicks >= settings.resendTicks() + 2 * admission.delayTicks()) {
       admission.overdue(job.open);
     }
-    List<Round.Call> calls = job.round.unanswered();
+    List<Round.Call> calls = callsToRepeat(job, context);
     int periods = job.roundTicks / settings.resendTicks();
     boolean due = job.roundTicks % settings.resendTicks() == 0 && Integer.bitCount(periods) == 1;
     for (Round.Call call : calls) {
@@ -262,6 +262,14 @@ final class Jobs {
     }
   }
 
+  /** What has waited for too long to begin must not reach a shard through a resend either. */
+  private static List<Round.Call> callsToRepeat(Job job, Context context) {
+    if (job.round.mayWrite() && job.errand.isStale(context)) {
+      job.round.withdraw(context);
+    }
+    return job.round.unanswered();
+  }
+
   /** What waits for a shard without a leader must not keep out the work for the others. */
   private void standAsideIfAway(Job job, int slot) {
     if (routes.of(slot).isSoughtFor(settings.quietTicks() + 2 * admission.delayTicks())) {
@@ -272,7 +280,7 @@ final class Jobs {
   /** A shard has a new leader, which has heard nothing of what the last one was asked. */
   void resendTo(int shard, Context context) {
     for (Job job : running.values()) {
-      for (Round.Call call : job.round.unanswered()) {
+      for (Round.Call call : callsToRepeat(job, context)) {
         Route route = routes.of(call.slot());
         if (route.shard() == shard) {
           job.askedAtMillis = admission.nowMillis(context);
@@ -289,7 +297,7 @@ final class Jobs {
    */
   void reroute(ShardMap former, Context context) {
     for (Job job : List.copyOf(running.values())) {
-      List<Round.Call> calls = job.round.unanswered();
+      List<Round.Call> calls = callsToRepeat(job, context);
       if (job.round instanceof Ballot) {
         send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
       } else if (wasSplit(calls.getFirst().slot(), former)) {

@@ -20,6 +20,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the checker does not see: how long things take, how much is sent, and large sizes. */
 class CoordinatorTest {
@@ -322,6 +324,34 @@ class CoordinatorTest {
     vote(0, Vote.Refused.CONFLICT);
     assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
     assertThat(rig.sent).hasSize(1);
+  }
+
+  /** The seal on old stamps does not stop it if this clock is ahead of those that write. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a new leader", "a split", "silence"})
+  void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.pass(5);
+    switch (occasion) {
+      case "a new leader" -> {
+        rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
+        rig.tell(new Shard.Leader(0, 1, 1));
+      }
+      case "a split" -> {
+        var child = new ShardMap.Owner(2, List.of(6, 7, 8), 1);
+        rig.tell(new Shard.Rerouted(new ShardMap.Range(1, 8191, child, 1)));
+      }
+      default -> {
+        for (int tick = 0; tick < 10; tick++) {
+          rig.pass(10);
+          rig.tell(new Shard.Leader(0, 0, 0));
+        }
+      }
+    }
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
+    vote(0, Vote.Refused.CONFLICT);
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
   }
 
   private static Command.RunOnce once(long untilMillis) {
