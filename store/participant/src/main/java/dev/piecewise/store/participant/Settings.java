@@ -86,11 +86,13 @@ public record Settings(
 
   public static Settings production(Duration retention) {
     Duration kept = retention.plus(longestWait(retention));
+    // A seal takes up to two and a half periods, and must stop old copies before their id goes.
+    Duration forgettingPeriod = Collections.min(List.of(Duration.ofSeconds(5), kept.dividedBy(3)));
     return new Settings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
-        Duration.ofSeconds(5),
+        forgettingPeriod,
         Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))));
   }
 

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the checker cannot see: production settings, elapsed time, and large numbers. */
 class ParticipantTest {
@@ -37,6 +39,26 @@ class ParticipantTest {
 
     store.simulation.runFor(RETENTION.dividedBy(4));
     assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Expired());
+  }
+
+  /** Or a copy that was on its way when its node was paused would run again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 7, 11})
+  void anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed(int retentionSeconds) {
+    var store =
+        new SimulatedStore(1, Map.of(), Settings.production(Duration.ofSeconds(retentionSeconds)));
+    Map<Bytes, ?> rows = store.tables.getFirst().rows;
+    // The timer of the seal is running already, so this id has to wait for the next one.
+    store.run(new Op.Add(KEY, 1));
+    store.simulation.runFor(Duration.ofSeconds(1));
+    store.run(claim(KEY, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED)));
+    long votedBelow = ((Stored.Watermarks) rows.get(RowKeys.WATERMARKS)).votedBelow();
+    for (int step = 0; step < 300 && rows.containsKey(RowKeys.id(KEY)); step++) {
+      store.simulation.runFor(Duration.ofMillis(100));
+    }
+    assertThat(rows).doesNotContainKey(RowKeys.id(KEY));
+    assertThat(((Stored.Watermarks) rows.get(RowKeys.WATERMARKS)).sealedBelow())
+        .isEqualTo(votedBelow);
   }
 
   @Test
