@@ -11,7 +11,9 @@ final class TransactionCommands {
 
   static Call run(Arguments in) {
     Bytes id = in.shortWord("id");
-    long untilMillis = in.accept("until") ? in.integer() : Command.RunOnce.NO_DEADLINE;
+    // The greatest number stands for no deadline, and a client that gives one must not get that.
+    long none = Command.RunOnce.NO_DEADLINE;
+    long untilMillis = in.accept("until") ? Math.min(in.integer(), none - 1) : none;
     List<Op> ops = Limits.within(in.each(TransactionCommands::op));
     if (ops.isEmpty()) {
       throw Misuse.failing("TXN needs at least one op");

@@ -37,6 +37,13 @@ class CommandTableTest {
         .isEqualTo(new Call.Concurrent(new Command.RunOnce(Bytes.of("t"), 1_500, ops)));
   }
 
+  @Test
+  void theLatestDeadlineIsNotTakenForNone() {
+    var call = (Call.Concurrent) parse("TXN t UNTIL " + Long.MAX_VALUE + " DEL k");
+    assertThat(((Command.RunOnce) call.command()).untilMillis())
+        .isEqualTo(Command.RunOnce.NO_DEADLINE - 1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
