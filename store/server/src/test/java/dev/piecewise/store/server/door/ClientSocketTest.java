@@ -3,6 +3,7 @@ package dev.piecewise.store.server.door;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Line;
@@ -14,10 +15,12 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ class ClientSocketTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Clients clients = new Clients(1, CLIENT_MEMORY);
   private int unanswered;
+  private Call lastCall;
 
   @BeforeEach
   void open() {
@@ -91,6 +95,25 @@ class ClientSocketTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @Test
+  void aTransactionThatIsKeptUnparsedKeepsItsAge() {
+    var uptime = new AtomicLong();
+    channel.pipeline().addFirst(new InputAge(Duration.ofHours(1), uptime::get));
+    receive("PING\n".repeat(3_000));
+    receive("TXN t DEL k\n");
+    uptime.addAndGet(Duration.ofHours(2).toMillis());
+    for (int second = 0; second < 3; second++) {
+      uptime.addAndGet(1_000);
+      // A read that does not fill its buffer has emptied the socket.
+      channel.writeInbound(Unpooled.buffer(8).writeByte('\n'));
+    }
+    assertThat(uptime.get() - InputAge.ofLatestRead(channel)).isLessThan(10_000);
+
+    answerAll();
+    var transaction = (RunOnce) ((Call.Concurrent) lastCall).command();
+    assertThat(transaction.staleAtMillis()).isLessThan(System.currentTimeMillis());
+  }
+
   private void passSeconds(int count) {
     for (int second = 0; second < count; second++) {
       channel.advanceTimeBy(1, TimeUnit.SECONDS);
@@ -101,6 +124,7 @@ class ClientSocketTest {
   private void take(Line.Input input) {
     if (input instanceof Line.Calls(List<Call> calls)) {
       unanswered += calls.size();
+      lastCall = calls.getLast();
     }
   }
 
