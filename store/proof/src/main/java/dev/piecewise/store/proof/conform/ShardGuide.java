@@ -120,12 +120,12 @@ final class ShardGuide implements Guide<ShardModel> {
       PartName part = nameOf(prepare);
       if (lineage.model().ownerOf(part.slot()) == shard && lineage.model().voteOn(part).isEmpty()) {
         if (!(vote instanceof Vote.Known)) {
-          // An id's deletion does not show in a batch that writes the id again. A renewal needs
-          // none.
+          // An id's deletion does not show in a batch that writes the id again. A renewal that
+          // is accepted needs none.
           prepare
               .part()
               .claim()
-              .filter(claim -> !claim.renews())
+              .filter(claim -> !claim.renews() || vote instanceof Vote.Expired)
               .ifPresent(claim -> forget(shard, claim.id(), lineage));
         }
         if (vote instanceof Vote.Expired) {
