@@ -23,3 +23,9 @@ model explained the run by forgetting the id before the first of them.
 
 **Traces.** The new fields of a claim and of a request show in older traces. Four were found again with their bugs planted. `declines-starve-a-credit` did not
 recur in 100,000 runs, so it got the two fields by hand, and a new checksum. Its bug still shows when it is planted.
+
+**Review.** An independent review read the races of a renewal with forgetting, expiry and splits, and found no second run. On real processes, with a retention time of 2 s and a pause, 607 renewals and
+1,234 repeats applied nothing twice, and `conform` explained the recording. `conform` had taken a renewed id for a
+forgotten one. The fix for that had no test, and went too far: a renewal that has expired does show that its id was forgotten. `RenewalRecordingTest` has both cases, and each was
+seen to fail. A renewal is not refused for being too far off, since its client would take that error for "nothing was written". So a client can have an id kept for as long as it likes.
+`known-issues/run B7` shows what remains. No fix is possible, for a shard that has forgotten an id holds nothing that tells the two requests apart. A client is safe if it keeps its first deadline.

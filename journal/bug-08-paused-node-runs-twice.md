@@ -22,5 +22,13 @@ pause, fresh `TXN`s are refused with the stale ones. Once a `TXN` has been read,
 if that clock jumps ahead by more than the limit, those that are waiting at that moment get `-TRYAGAIN`.
 
 **What remains.** A node cannot see a delay on the client's machine or in the network, nor a pause that none of its clocks shows. `UNTIL` covers those.
-An attempt that had been named before the pause is stopped by the shards' seal on old stamps, which takes up to about 13 s. So a retention time below
-10 s leaves that moment open.
+A prepare that had left the coordinator, but not yet its node, is stopped only by the shards' seal on old stamps. The seal follows the stamps that the shard has
+seen. So it misses a prepare whose node's clock was ahead by more than the length of the pause, or by any amount if nobody writes meanwhile. With a retention time under 25 s,
+elections that recur every few seconds can also hold the seal back. We found both by reading, and have no script for them: the pause must begin between two steps within one process.
+
+**Review.** An independent review broke the fix. Only a *new* attempt was tested for its age. A node whose clock was 100 s ahead lost a prepare with the shard's leader, was
+paused until the id was forgotten, and sent the prepare to the next leader. On real processes the transfer was applied twice. Now an attempt that is too old is withdrawn, and never
+sent again (`Jobs.callsToRepeat`; `CoordinatorTest.aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain`). The seal also took up to 12.5 s, so a short retention time
+forgot an id before it. Below 11 s the forgetting period now shrinks with that time (`ParticipantTest.anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed`). Votes then go sooner, which
+may cost an `-INDOUBT`. Input that the door keeps unparsed now has a test of its age, in `ClientSocketTest`. The review saw each of these tests fail without its fix, and also
+four cases of `InputAgeTest`, the first test in `CoordinatorTest` and the longer keeping time in `ParticipantTest`, which nobody had tried.

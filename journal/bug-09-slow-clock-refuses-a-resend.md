@@ -16,3 +16,7 @@ now pins the same boundary to the millisecond, and `WrongClockTest` the error on
 
 **Cost.** A deadline that looks too far off takes a round trip and a poll of the shard's clocks. While the shard cannot tell, as with one replica down and
 the other two in disagreement, the answer is `-TRYAGAIN`.
+
+**Review.** An independent review found no way to an error for an id on record. It did find a bug that the fix had caused. `UNTIL 9223372036854775807` used to be too far off, and had become
+the number that stands for no deadline. Such a `TXN` ran, and could run again after the retention time. The parser now takes it for a millisecond less
+(`CommandTableTest.theLatestDeadlineIsNotTakenForNone`, seen to fail).

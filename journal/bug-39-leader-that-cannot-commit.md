@@ -15,5 +15,8 @@ progress, so they could not have found this.
 **Cost.** Such a shard used to answer reads of keys that nobody was writing, and now its reads are refused too. A shard whose commits are more than a second
 apart takes new work only in bursts.
 
-**What remains.** The attempts of the first second or so are in doubt, and keep their keys until the shard can commit. The budget for undecided parts is
-still one for each shard.
+**What remains.** The attempts of the first second or so are in doubt, and keep their keys until the shard can commit. Their memory counts against
+[the node's budget](bug-41-node-memory.md) for leaders.
+
+**Review.** An independent review ran both scripts again: 7 of 200 accounts stayed locked, and no node died. It saw the test fail without the fix. By reading, a follower's hint
+cannot reopen the route, and the first commit ends the refusal. It tried no other fault on real processes.

@@ -16,3 +16,6 @@ the attempt. That coordinator asks for them no more, and the shard's model alrea
 **What remains.** Votes are still not deleted while a shard is out, at under 100 bytes for each. A write within one shard that also reads, such as `GETSET`,
 gets no decision, and keeps what it read. A full fix stores each attempt's slots with its vote, and sweeps those that name no unsettled slot under a second
 watermark. That was not tried.
+
+**Review.** An independent review saw the test fail without the fix, which nobody had tried. What remains breaks the promise that a fault costs only time, so the bug stays open.
+`known-issues/run B40` now shows it with `GETSET` in place of `MGET`.

@@ -12,3 +12,5 @@ of its request. So the delay is learned even if the links slow down while only r
 **Test.** `OverloadTest.clientsThatAreShedForResendingAreAnsweredOverSlowLinksToo`, which fails without the fix. The checker has no measured time.
 
 **Cost.** Over slow links, one slow `TXN` of a shed client holds up the replies behind it for longer.
+
+**Review.** An independent review ran the script again, and saw both cases of the test fail with the old, fixed deadline. It found nothing by reading, and tried no other load.

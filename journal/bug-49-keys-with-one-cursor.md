@@ -17,3 +17,5 @@ keys that share a cursor has a new pair, and is otherwise the same.
 not measured.
 
 **What remains.** Some 10^13 hashes still buy a crowd that `SCAN` and `FLUSHALL` cannot pass until its keys have been deleted and forgotten.
+
+**Review.** An independent review ran both scripts again, and saw each of the two tests fail without its half of the fix, which nobody had tried. It found nothing by reading.

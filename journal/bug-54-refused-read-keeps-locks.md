@@ -14,3 +14,6 @@ progress, so they could not have found this. The contract of `Shard.Decide` is w
 **Cost.** One message for each part of such a round.
 
 **What remains.** The abort is sent once. If it is lost, or the coordinator dies first, the keys wait for the missing shard, as those of any attempt in doubt do.
+
+**Review.** An independent review ran the script again, and saw the test fail without the fix. It read the races of the abort with a late prepare and with the shards' own
+resolution. In each the attempt writes nothing. The schedule of `withdrawn-means-failed` had to change, and [changed-tests.md](changed-tests.md) says why.

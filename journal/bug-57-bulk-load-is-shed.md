@@ -13,3 +13,5 @@ test stays as it was.
 
 **Cost.** Overload that comes only from ever more connections is no longer shed early. It is still refused at the limit on the queues' memory, or once
 clients resend.
+
+**Review.** An independent review ran the script again, and saw all four cases of the test fail without the fix. It found nothing by reading, and tried no other load.

@@ -134,9 +134,28 @@ An independent review found four changes to the tests of admission control that 
 
 | Change | What was lost | Now |
 |---|---|---|
-| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | It belongs with B57: the test needs four and eight loaders, which it can pass only once that bug is fixed. Until then `known-issues/run B57` shows the refusals |
+| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | `loadersThatJoinOneAfterAnotherAreNoOverload` has four, five and eight loaders, and passes since B57 was fixed |
 | T2. `coordinator.refines.crowded` became `refines.shedding` (ea2f699) | It had one client where there had been three, and no longer had to reach "waited for a slow shard" and "refused: slow shard". No bug was hidden: the old check holds, but its clients ask too little to reach its two refusals any more | `refines.shedding` demands both marks. `refines.crowded` is back with three clients, its old bounds and all its old marks, and it must also answer a shed client early. For that it has the smaller limits of `refines.shedding`, and one client sends three requests at once. The others send one each, where they sent three in turn: with more, over 100,000 states of the model explained a run. Each client has a coordinator of its own, so no refinement sheds one client beside another at the same coordinator |
 | T3. `coordinator.safety.crowded` lost the mark "looked before it queued" with the line that had it (de1a447) | No check had to reach its successor, where a coordinator looks each id up first because clients are resending | That branch has the mark "admitted while clients resend", and the check demands it |
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The changes that came with the fixes to transactions
+
+An independent review judged these. None needed to be put back.
+
+| Change | Judgement |
+|---|---|
+| `UNTIL 1501` left `CommandTableTest` | As strict. `CoordinatorTest` pins both sides of the same boundary, and `WrongClockTest` the error. Neither the old test nor the new had the greatest number, which [the fix broke](bug-09-slow-clock-refuses-a-resend.md) |
+| `ParticipantTest` demands an id after 75 minutes, not 60, and its end after 90, not 75 | Stricter for the promise, and the window is as wide. The later end is the fix's recorded cost |
+| `ParticipantTest` has another pair of keys with one cursor; `NodeTest` expects format 4 | As strict. The first still asserts that the pair collides |
+| `HonestDecisions` allows an early abort of an attempt that only reads or has a decline | Wider by just what the contract now allows. It allows no early commit, and no early abort of what may write. It does not check that the votes go unused afterwards, which the refinements do |
+| `AnyCoordinator` sends that abort | Stricter for the shards, which meet more behaviours |
+| `EachIdOnce` does not count renewals | As strict for all that runs operations, so long as a renewal has none. The monitor takes that on trust, but `refines.moved-deadline` reads how often the operations ran |
+| `withdrawn-means-failed.schedule` also loses the coordinator's abort | As strict. With the patch, the coordinator takes its attempt for one that cannot write, and now aborts it, which hid the wrong answer in this schedule. The patch, the refinement that must break and the other steps are the same |
+| `declines-starve-a-credit.trace` was edited by hand | As strict. Word by word, it gained only `renews=false`, a `staleAtMillis` that means never, and a checksum. `OldBugsTest` still plants its bug |
+| `OverloadTest` and `Crowd` | Two tests were added, and no older one changed. `Crowd` answers claims and lookups, which only the new test sends |
+| T1 | Restored. All four new cases fail without the fix of B57 |
+| T3, T4 | Restored, by reading. The mark of T3 is demanded, and the new exhaustive check has T4's bounds and marks, with shedding on |
+| `rerouted-attempt-starts-afresh.patch` | One line of its context follows the code |
