@@ -27,7 +27,7 @@ seen. So it misses a prepare whose node's clock was ahead by more than the lengt
 elections that recur every few seconds can also hold the seal back. We found both by reading, and have no script for them: the pause must begin between two steps within one process.
 
 **Review.** An independent review broke the fix. Only a *new* attempt was tested for its age. A node whose clock was 100 s ahead lost a prepare with the shard's leader, was
-paused until the id was forgotten, and sent the prepare to the next leader. On real processes the transfer was applied twice. Now an attempt that is too old is withdrawn, and never
+paused until the id was forgotten, and sent the prepare to the next leader. On real processes the transfer was applied twice, and once in each of two runs after the change. Now an attempt that is too old is withdrawn, and never
 sent again (`Jobs.callsToRepeat`; `CoordinatorTest.aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain`). The seal also took up to 12.5 s, so a short retention time
 forgot an id before it. Below 11 s the forgetting period now shrinks with that time (`ParticipantTest.anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed`). Votes then go sooner, which
 may cost an `-INDOUBT`. Input that the door keeps unparsed now has a test of its age, in `ClientSocketTest`. The review saw each of these tests fail without its fix, and also

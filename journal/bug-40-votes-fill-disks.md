@@ -18,4 +18,4 @@ gets no decision, and keeps what it read. A full fix stores each attempt's slots
 watermark. That was not tried.
 
 **Review.** An independent review saw the test fail without the fix, which nobody had tried. What remains breaks the promise that a fault costs only time, so the bug stays open.
-`known-issues/run B40` now shows it with `GETSET` in place of `MGET`.
+`known-issues/run B40` now shows it with `GETSET` in place of `MGET`: after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. With all nodes up, 954 MiB did no harm.

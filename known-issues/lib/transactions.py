@@ -48,25 +48,3 @@ def insist(client, *words):
         if not unsure(reply := client.call(*words)): return reply
         time.sleep(.5)
     finish(UNDECIDED, "no answer to %s: %s" % (words[0], reply))
-
-
-HANG = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdlib.h>
-#include <unistd.h>
-static void hang(void) { while (access(getenv("TRIGGER"), F_OK) == 0) usleep(100000); }
-int fdatasync(int fd) { hang(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fdatasync"))(fd); }
-int fsync(int fd) { hang(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fsync"))(fd); }
-"""
-
-
-def own_disk(c, node):
-    """Restarts the node with syncs that hang_disk can block. A frozen file system would outlive a script that is killed."""
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", c.root + "/hang.so", "-xc", "-", "-ldl"], input=HANG, text=True, check=True)
-    c.kill(node)
-    c.start(node, env={"LD_PRELOAD": c.root + "/hang.so", "TRIGGER": "%s/hang-%d" % (c.root, node)})
-    healthy(c)
-
-
-def hang_disk(c, node): open("%s/hang-%d" % (c.root, node), "w").close()

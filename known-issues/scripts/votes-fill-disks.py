@@ -1,4 +1,4 @@
-"""While one shard has no majority, read-only MGETs on the healthy shards fill the disks of their nodes.
+"""While one shard has no majority, the values that GETSETs return stay with their votes, and fill the disks of the healthy nodes.
 
 Nodes 0-2 get 750 MiB each and hold 180 KB of data. With the argument `control` no node is killed."""
 from transactions import *
@@ -19,8 +19,8 @@ def read(mib, seconds):
     def work(w):
         client = Client(w % 3)
         while not stop:
-            if sum(done) > (now() - began) * (6 << 20) or unsure(client.call("MGET", *keys)): time.sleep(.02)
-            else: done[w] += 180_000
+            if sum(done) > (now() - began) * (6 << 20) or unsure(client.call("GETSET", keys[w % 3], os.urandom(60_000))): time.sleep(.02)
+            else: done[w] += 60_000
     threads = [threading.Thread(target=work, args=(w,), daemon=True) for w in range(6)]
     for t in threads: t.start()
     for second in range(seconds):
