@@ -33,4 +33,4 @@ not deposed. If the forced replica restarts before the others have copied it, `r
 - A split that only the tables remembered was made again, and its child got empty logs below their floors. `recover` now forces such a child too, even if it appears during reconciliation
   (`RecoverTest.aChildThatOnlyTheTablesRememberIsRestartedFromThem`).
 - `status` said only to wait if a single restarted member lacked writes, though every member is needed then (`DiagnosisTest`).
-- `recover` never ends if no survivor has a log. That is [still open](bug-88-no-survivor-has-a-log.md).
+- `recover` never ends if no survivor has a log. That is [only partly fixed](bug-76-every-topology-is-damaged.md).

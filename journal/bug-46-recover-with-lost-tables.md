@@ -11,4 +11,4 @@ has no table, the shard starts empty, and the command says so. The damaged store
 
 **Cost.** The log entries after the gap are given up, since they need the rows before it.
 
-**Review.** An independent review found that `recover` still waits for ever if it is [the logs that are all lost](bug-88-no-survivor-has-a-log.md).
+**Review.** An independent review found that `recover` still waits for ever if it is [the logs that are all lost](bug-76-every-topology-is-damaged.md).

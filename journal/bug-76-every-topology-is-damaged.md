@@ -3,6 +3,7 @@
 **State: fixed for a cluster of its two or three founders, and open for any other.** It came to light with [the fix for B1](bug-01-damage-costs-one-replica.md).
 
 **How it shows.** Each node gets one flipped bit in the rows of its `Host`. Every replica is intact, the directory's too, but all shards stay unavailable. Nothing is erased.
+The same happens if every surviving node has lost its `log/`, which holds those rows. `recover` then waits for a topology until its time is up.
 
 **Cause.** A host without a topology starts no replica, and only a host or the directory can give it one.
 
