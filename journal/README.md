@@ -19,3 +19,90 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Speed | [Rounds, spaced syncs and the latest figures](rounds.md) · [One core](one-core.md) · [Resends](resends.md) · [Beats and stages](beats.md) · [The figures](speed.md), and [earlier ones](speed-earlier.md) · [An hour](hour.md) · [A fair Ignite](ignite.md) |
 | From outside | [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [The audit](audit.md) · [Faults that it lacked](audit-new-faults.md) · [Every audit](audit-runs.md) · [An independent review](review.md) · [Changed tests](changed-tests.md) |
 | Bugs found, missed and planted | [Replication](bugs-replication.md) · [Table](bugs-table.md) · [Participant](bugs-participant.md) · [Coordinator](bugs-coordinator.md) · [Connection](bugs-connection.md) · [Runtime](bugs-runtime.md) |
+
+## Bugs that aimed attacks found
+
+Independent reviews found B1 to B75 at faa236d, and the rest while they attacked the fixes. Some numbers were never used.
+
+| | | State |
+|---|---|---|
+| B1 | [One flipped bit in each of three shards took all data away](bug-01-damage-costs-one-replica.md) | Fixed |
+| B2 | [Old disks took over a shard that was moved back to them](bug-02-shard-moved-back.md) | Fixed |
+| B3 | [A table that was ahead of its log was believed](bug-03-table-ahead-of-its-log.md) | Fixed |
+| B4 | [Removed nodes served from old disks](bug-04-removed-nodes-return.md) | Fixed |
+| B5 | [Anybody could end the cluster, or read its data](bug-05-open-doors.md) | Fixed, but for B84 |
+| B6 | [`recover` removed nodes that were alive](bug-06-recover-removes-live-nodes.md) | Fixed |
+| B7 | [A resend that moved its deadline ran twice](bug-07-moved-deadline.md) | Fixed as far as is possible |
+| B8 | [A node that woke from a long pause applied a `TXN` again](bug-08-paused-node-runs-twice.md) | Partly fixed |
+| B9 | [A node whose clock was behind answered a committed `TXN` with `-ERR`](bug-09-slow-clock-refuses-a-resend.md) | Fixed |
+| B10 | [Bug 10: `--load` from a pipe founded an empty cluster](bug-10-load-from-a-pipe.md) | Fixed |
+| B11 | [Under `--time`, checks passed after no step, and plans called samples exhaustive](bug-11-a-pass-without-a-step.md) | Fixed |
+| B12 | [Bug 12: `conform` passed entries that it had not judged](bug-12-conform-passed-unjudged-entries.md) | Fixed |
+| B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Partly fixed |
+| B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Partly fixed |
+| B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
+| B16 | [A folder from an abandoned history erases live replicas](bug-16-abandoned-history.md) | Open |
+| B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
+| B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
+| B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Partly fixed |
+| B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
+| B21 | [The last copy of a shard erases itself](bug-21-last-copy-is-erased.md) | Partly fixed |
+| B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Open |
+| B24 | [Replaced processes that come back decide differently](bug-24-replaced-processes.md) | Open |
+| B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
+| B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Open |
+| B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Open |
+| B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
+| B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |
+| B30 | [An exhaustive search claimed `patience` and `promptly` without checking them](bug-30-patience-was-ignored.md) | Fixed |
+| B31 | [The launcher ignored `assert`, so JUnit's traces did not replay](bug-31-assert-statements.md) | Fixed |
+| B32 | [A pass was remembered after its input had changed](bug-32-stale-passes.md) | Partly fixed |
+| B33 | [Eight kinds of fault gave no report, or no trace that replays](bug-33-no-report-or-no-replay.md) | Partly fixed |
+| B34 | [`check --time` did not end after a find](bug-34-no-end-after-a-find.md) | Fixed |
+| B35 | [Bug 35: `conform` failed a correct store](bug-35-conform-false-alarms.md) | Fixed |
+| B36 | [Real bugs were blamed on models, and unchanged code could "confirm" a failure](bug-36-blame.md) | Partly fixed |
+| B37 | [A harmless change was a violation](bug-37-a-harmless-change-was-a-violation.md) | Fixed |
+| B38 | [Bug 38: `replay` constructed any class that a file named](bug-38-crafted-excerpt.md) | Fixed |
+| B39 | [A shard that led but could not commit stopped the healthy ones](bug-39-leader-that-cannot-commit.md) | Fixed |
+| B40 | [While one shard was out, reads filled the disks of the healthy nodes](bug-40-votes-fill-disks.md) | Partly fixed |
+| B41 | [Small requests on large values ran a node out of heap](bug-41-node-memory.md) | Fixed |
+| B42 | [200 writers of large values ran a node out of heap](bug-42-large-writers.md) | Fixed |
+| B43 | [After a restart of all nodes, one that lagged runs out of heap](bug-43-laggard-runs-out-of-heap.md) | Open |
+| B44 | [A client that was being shed could never be answered again](bug-44-shed-client-is-never-answered.md) | Fixed |
+| B45 | [A restart after `recover` stopped everything](bug-45-restart-after-recover.md) | Fixed |
+| B46 | [`recover` waited for ever if tables were lost](bug-46-recover-with-lost-tables.md) | Fixed |
+| B47 | [A copy onto a slow disk started again for ever](bug-47-copy-onto-a-slow-disk.md) | Fixed |
+| B48 | [A busy shard's lost replica is never repaired](bug-48-busy-shard-is-never-repaired.md) | Open |
+| B49 | [Keys with one hash made `SCAN` stop a leader, and `FLUSHALL` kill nodes](bug-49-keys-with-one-cursor.md) | Fixed |
+| B50 | [A client that half-closed was read past every limit](bug-50-half-close.md) | Fixed |
+| B51 | [24 clients in `MULTI` ran a node out of heap](bug-51-multi-queue.md) | Fixed |
+| B52 | [Idle clients took the descriptors that the disk needs](bug-52-descriptors.md) | Fixed |
+| B53 | [A second passing disk error ended the process](bug-53-second-disk-error.md) | Fixed |
+| B54 | [An `MGET` that was refused kept healthy keys locked](bug-54-refused-read-keeps-locks.md) | Fixed |
+| B55 | [One wrong clock starves a busy key](bug-55-one-wrong-clock-starves-a-key.md) | Open |
+| B56 | [A pipeline that was written before it was read hung for ever](bug-56-write-then-read.md) | Fixed |
+| B57 | [A bulk load of fresh ids was shed](bug-57-bulk-load-is-shed.md) | Fixed |
+| B58 | [A coordinator that is added to the description ends all repairs](bug-58-coordinator-added-to-the-description.md) | Open |
+| B59 | [A node that had joined went back to its peers' old addresses](bug-59-old-addresses.md) | Fixed |
+| B60 | [The first node of a cluster that grew never repaired damage](bug-60-first-node-never-repairs.md) | Fixed |
+| B61 | [Bug 61: `down` said "Stopped" while a node ran](bug-61-down-left-nodes-running.md) | Fixed |
+| B62 | [A node keeps a route to a child that `recover` rolled back](bug-62-route-to-a-rolled-back-child.md) | Open |
+| B63 | [`status` gives the wrong cure for a fenced process](bug-63-wrong-cure-for-a-fenced-process.md) | Open |
+| B64 | [One cut link keeps a key locked](bug-64-one-cut-link-locks-a-key.md) | Open |
+| B65 | [Bug 65: errors printed no JSON under `--json`](bug-65-errors-without-json.md) | Fixed |
+| B66 | [Replies that waited for earlier ones ran a node out of heap](bug-66-held-replies.md) | Fixed |
+| B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Open |
+| B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Open |
+| B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Partly fixed |
+| B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Open |
+| B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |
+| B72 | [`client_info()` of redis-py failed](bug-72-client-info.md) | Fixed |
+| B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Open |
+| B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Open |
+| B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
+| B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Partly fixed |
+| B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Open |
+| B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Partly fixed |
+| B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |
+| B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
