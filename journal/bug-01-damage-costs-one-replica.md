@@ -45,3 +45,6 @@ a salvage; the audit of 25,140 transactions passed. No disk appeared that had ne
 - Three nodes that had each lost their topology stayed unavailable: see B76.
 
 The scripts of [B3](bug-03-table-ahead-of-its-log.md) flip a byte that is now the topology's. Copies that flip a bit in an entry of the shard's log pass.
+
+A second review read the two fixes for torn writes, and found no honest torn write that they take for damage. A torn block's own label names the place where the log ends, not a later one, and no
+record of the manifest reaches beyond its block. Garbage at the manifest's end whose length happens to fit in the block is still taken for a torn write. That was found by reading.

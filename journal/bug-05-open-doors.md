@@ -33,3 +33,5 @@ replayed or empty proof, the operator's token as key or as proof, or another lis
 `AUTH default` and lower case opened no command. It found two faults. A handshake can be passed on to the very node that was dialled, which is [B84](bug-84-relayed-handshake.md) and open.
 And `node --found --load` left an empty folder that it was given open to others, though not the stores in it. That is fixed, and
 `SecretTest.anEmptyFolderIsClosedToOthersBeforeKeysAreLoadedIntoIt` fails without the fix.
+
+A second review read that fix, and found no fault: a folder that is refused keeps its permissions.

@@ -29,3 +29,5 @@ recur in 100,000 runs, so it got the two fields by hand, and a new checksum. Its
 forgotten one. The fix for that had no test, and went too far: a renewal that has expired does show that its id was forgotten. `RenewalRecordingTest` has both cases, and each was
 seen to fail. A renewal is not refused for being too far off, since its client would take that error for "nothing was written". So a client can have an id kept for as long as it likes.
 `known-issues/run B7` shows what remains. No fix is possible, for a shard that has forgotten an id holds nothing that tells the two requests apart. A client is safe if it keeps its first deadline.
+
+A second review read the change for expired renewals, and found no fault. It ran nothing against it.

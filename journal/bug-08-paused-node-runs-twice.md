@@ -24,7 +24,9 @@ if that clock jumps ahead by more than the limit, those that are waiting at that
 **What remains.** A node cannot see a delay on the client's machine or in the network, nor a pause that none of its clocks shows. `UNTIL` covers those.
 A prepare that had left the coordinator, but not yet its node, is stopped only by the shards' seal on old stamps. The seal follows the stamps that the shard has
 seen. So it misses a prepare whose node's clock was ahead by more than the length of the pause, or by any amount if nobody writes meanwhile. With a retention time under 25 s,
-elections that recur every few seconds can also hold the seal back. We found both by reading, and have no script for them: the pause must begin between two steps within one process.
+elections that recur every few seconds can also hold the seal back. `known-issues/run B8` shows the first: the prepare waits for a connection when its node is paused, and the transfer is applied twice.
+With the argument `control` the clock is right, and it is applied once. The second was found by reading, and has no script. The fix left to try is to give a prepare its `staleAtMillis`
+as elapsed time, and have the network drop a frame that has waited for longer.
 
 **Review.** An independent review broke the fix. Only a *new* attempt was tested for its age. A node whose clock was 100 s ahead lost a prepare with the shard's leader, was
 paused until the id was forgotten, and sent the prepare to the next leader. On real processes the transfer was applied twice, and once in each of two runs after the change. Now an attempt that is too old is withdrawn, and never
@@ -32,3 +34,6 @@ sent again (`Jobs.callsToRepeat`; `CoordinatorTest.aTransactionThatHasWaitedForT
 forgot an id before it. Below 11 s the forgetting period now shrinks with that time (`ParticipantTest.anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed`). Votes then go sooner, which
 may cost an `-INDOUBT`. Input that the door keeps unparsed now has a test of its age, in `ClientSocketTest`. The review saw each of these tests fail without its fix, and also
 four cases of `InputAgeTest`, the first test in `CoordinatorTest` and the longer keeping time in `ParticipantTest`, which nobody had tried.
+
+A second review read the withdrawal and the shorter forgetting period, and found no wrong answer and no hang. A withdrawal is the one that patience already used: `-TRYAGAIN` still needs a refusal
+from a shard, a forgotten attempt gives `-INDOUBT`, and the job's ticks still end it. It wrote the case for what remains.

@@ -20,3 +20,5 @@ the other two in disagreement, the answer is `-TRYAGAIN`.
 **Review.** An independent review found no way to an error for an id on record. It did find a bug that the fix had caused. `UNTIL 9223372036854775807` used to be too far off, and had become
 the number that stands for no deadline. Such a `TXN` ran, and could run again after the retention time. The parser now takes it for a millisecond less
 (`CommandTableTest.theLatestDeadlineIsNotTakenForNone`, seen to fail).
+
+A second review read that change. The only sum that is made of a deadline adds 1, so it does not overflow.

@@ -16,3 +16,5 @@ Of a staged search, only the last bounds are compared.
 
 **Review.** An independent review reran the script, which passes. But predicates and monitors were compared by name alone, so a namesake with another
 invariant of the same name still stood in for a failing check. They are now also compared by their lambda's class and by what it captures. `NamesakesTest` fails without that.
+
+A second review read that fix and its change to `NamesakesTest`, and found no fault.

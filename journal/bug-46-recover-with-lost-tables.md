@@ -12,3 +12,5 @@ has no table, the shard starts empty, and the command says so. The damaged store
 **Cost.** The log entries after the gap are given up, since they need the rows before it.
 
 **Review.** An independent review found that `recover` still waits for ever if it is [the logs that are all lost](bug-76-every-topology-is-damaged.md).
+
+That is now fixed for a cluster of its three founders. A second review removed `log/` from all three after a clean stop, and `recover` brought back the keys, also after a split.

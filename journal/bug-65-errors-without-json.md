@@ -14,3 +14,5 @@
 Only the verb's writer was watched, and picocli replaces that when it first makes one for the root command. Tests in one JVM give the root a writer, and so could not see it.
 The root's writer is now the one that is watched. `JsonErrorsTest.aVerbThatFailsAfterItsOwnDocumentGetsNoSecond` runs in a process of its own, and fails without that.
 The spelling `--json=true` still gets no document for an error.
+
+A second review read that change, and found no fault.

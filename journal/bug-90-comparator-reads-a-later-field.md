@@ -13,3 +13,8 @@ A wrong machine was `exhausted`, and the right one failed.
 
 **Left.** A collection inside a record is filled before the record is constructed, since the constructor may read it. `known-issues/run B90` shows that the wrong machine then still passes.
 Nor can a comparator read a later collection that is itself filled last.
+
+**Review.** An independent review found two cases that were right before the fix, and are now wrong. Both are open, and `known-issues/run B90` shows them too.
+
+- Only the first key of a linked set is tested for being plain. Sorted sets that follow a plain key are still empty when they are added, so they count as one, and a wrong machine passes. The fix to try is to test every key.
+- A record is constructed before a sorted collection is filled, if an earlier field holds that collection too. A constructor that refuses an empty one then ends `check` with a stack trace.

@@ -10,3 +10,5 @@ but the check was `exhausted`.
 **Test.** `FrozenTest.aCollectionWhoseKeysHaveChangedInPlaceIsRefused`.
 
 **Cost.** One comparison for each element whenever such a collection is frozen.
+
+**Review.** An independent review read the fix, and found no fault. The comparator now also runs when a state is frozen, so it must have no side effects.

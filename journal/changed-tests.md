@@ -213,3 +213,12 @@ An independent review read the changes since faa236d to these tests.
 | `SharedLogTest` replays a payload without a header | As strict: the same 22 bytes |
 | `FirstRowsTest` names format 2 | As strict |
 | `PacingTest` expects the row `copied` in a copy | As strict: it still compares every row |
+
+# The reviews' own changes to the checker's tests
+
+A second independent review read them.
+
+| Change | Verdict |
+|---|---|
+| `OverdueTest` doubles its time while nothing has been found | As strict. It tries again only if the search had not gone past finding the violation. A violation that is dropped during its confirmation fails it at once |
+| `NamesakesTest` accepts a check from the same lambda, where it accepted one from an equal text | Stricter. It still refuses the old namesake, and two more |
