@@ -37,3 +37,5 @@ four cases of `InputAgeTest`, the first test in `CoordinatorTest` and the longer
 
 A second review read the withdrawal and the shorter forgetting period, and found no wrong answer and no hang. A withdrawal is the one that patience already used: `-TRYAGAIN` still needs a refusal
 from a shard, a forgotten attempt gives `-INDOUBT`, and the job's ticks still end it. It wrote the case for what remains.
+It also paused one, two and all of four nodes for 4.5 to 14 s under load, with retention times of 4 and 16 s. Of 308,000 transactions that were each sent once, every one was answered, none of the
+7,568 that got `-TRYAGAIN` was applied, and each that got `COMMITTED` was applied once. It did not count how many of them were withdrawn.

@@ -17,3 +17,8 @@ A node that was declared lost does not count as having answered. `DamageTest.dam
 node with a topology is down.
 
 **The fix left to try.** Let `recover` give the hosts the chart that is in the directory's own table.
+
+**Review.** An independent review got no wrong answer out of the partial fix. Three empty disks answer `-TRYAGAIN`. Three nodes that lost `log/` after a clean stop get their keys back from `recover`, also after a split.
+After a kill, before the tables were saved, `recover` starts the shard empty and says so. The review also moved the groups to two new nodes while founders were down, stopped the new nodes, and damaged all three
+founders' topologies. With their old descriptions they took the founding chart, but answered `-TRYAGAIN` until the new nodes were back, and then gave the latest value. Meanwhile `status` advised
+`recover` for the directory, although starting the new nodes was the cure. It cannot know of them.
