@@ -10,3 +10,6 @@
 **Test.** `DescriptorsTest` reads the limit in a process that may open 1,024 files.
 
 **Cost.** A node needs a `ulimit -n` of 14,096 for 10,000 clients. With 4,096 it takes 1,024.
+
+**Review.** The script passes, but the peer port was a second route: it kept 1,024 strangers whatever the limit. Under a `ulimit -n` of 1,024, idle connections to both ports stopped a node three times in five seconds.
+Strangers now get at most an eighth of the descriptors, and the same node wrote 300 MiB with 476 open. `CrowdTest` fails without that.

@@ -4,7 +4,7 @@
 
 | A peer could | Now |
 |---|---|
-| Open connections without end, or name a new node in each hello | 1,024 strangers and two connections for each peer. The oldest goes, never the newest, or the first comers could keep the real peers out |
+| Open connections without end, or name a new node in each hello | 1,024 strangers, or an eighth of the descriptors if that is less, and two connections for each peer. The oldest goes, never the newest, or the first comers could keep the real peers out |
 | Begin a frame of 128 MiB on each | Unfinished frames share 257 MiB, and the largest goes |
 | Send a byte now and then, and stay for ever | A frame must grow by 64 KiB in 15 s |
 | Ping, never read, and pin 64 MiB | What waits at one sweep must be gone by the next |

@@ -1,6 +1,8 @@
 package dev.piecewise.runtime.net;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,7 +16,7 @@ import java.util.SequencedSet;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 final class Crowd {
   /** Those that have not said hello, or said that they are a node whose address is unknown here. */
-  static final int MOST_STRANGERS = 1024;
+  static final int MOST_STRANGERS = strangersThatFit(1024);
 
   /** In frames that have begun to arrive. Any one frame fits. */
   static final long MOST_UNFINISHED_BYTES = 2L * Frames.MAX_BYTES;
@@ -22,6 +24,15 @@ final class Crowd {
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
   private final Map<Channel, Integer> unfinished = new HashMap<>();
   private long unfinishedBytes;
+
+  /** A node that cannot open a file has to stop, so strangers get an eighth of its descriptors. */
+  private static int strangersThatFit(int most) {
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : 0;
+    return descriptors > 0 ? Math.clamp(descriptors / 8, 1, most) : most;
+  }
 
   void entered(Channel channel) {
     strangers.add(channel);
