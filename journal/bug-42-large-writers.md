@@ -11,3 +11,6 @@ unfinished rounds have read has a second pool. [bug-41-node-memory.md](bug-41-no
 
 **Cost.** Large requests are refused once a node has 192 MiB of them open, with the default heap. In the case above 278 were answered `OK`, 2,873 were refused and 37 were closed. On four busy cores a
 bystander still waited up to 12 s, and 18 s in an earlier run.
+
+**Review.** An independent review reran the script, which passes, and followed each way in which a request can end: all give its bytes back. Writers mixed with readers of large values did
+run a node out of heap, for the reason that [bug-41-node-memory.md](bug-41-node-memory.md) gives.

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Ref;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -15,22 +16,29 @@ import java.util.stream.Stream;
  * @param faces the main one first; its name and the machine's identify the disk
  * @param family machines with the same family and name share a thread
  * @param pools the memory that its machines draw on, by name; any other name has no limit
+ * @param mail how the messages count that are on their way to its machines from other threads
  */
 public record Binding(
     Function<Ref<?>, ? extends Machine<?>> factory,
     List<Interface<?>> faces,
     Storage storage,
     String family,
-    Map<String, MemoryPool> pools) {
+    Map<String, MemoryPool> pools,
+    Mail mail) {
+  /** Local links neither drop nor block, so a large message counts against its sender's pool. */
+  public record Mail(MemoryPool pool, ToLongFunction<Object> bytes) {
+    static final Mail UNCOUNTED = new Mail(new MemoryPool(0), _ -> 0);
+  }
+
   /** With no disk, in a family of its own. */
   public static Binding of(
       Function<Ref<?>, ? extends Machine<?>> factory, Interface<?> main, Interface<?>... others) {
     List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
-    return new Binding(factory, faces, Storage.NONE, main.name(), Map.of());
+    return new Binding(factory, faces, Storage.NONE, main.name(), Map.of(), Mail.UNCOUNTED);
   }
 
   public Binding storing(Storage otherStorage) {
-    return new Binding(factory, faces, otherStorage, family, pools);
+    return new Binding(factory, faces, otherStorage, family, pools, mail);
   }
 
   /**
@@ -38,11 +46,15 @@ public record Binding(
    * stays on its creator's thread instead.
    */
   public Binding placedWith(String otherFamily) {
-    return new Binding(factory, faces, storage, otherFamily, pools);
+    return new Binding(factory, faces, storage, otherFamily, pools, mail);
   }
 
   public Binding drawingOn(Map<String, MemoryPool> otherPools) {
-    return new Binding(factory, faces, storage, family, otherPools);
+    return new Binding(factory, faces, storage, family, otherPools, mail);
+  }
+
+  public Binding countingMail(MemoryPool pool, ToLongFunction<Object> bytes) {
+    return new Binding(factory, faces, storage, family, pools, new Mail(pool, bytes));
   }
 
   Interface<?> main() {

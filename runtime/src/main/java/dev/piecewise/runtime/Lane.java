@@ -29,6 +29,9 @@ final class Lane {
   private static final int TURN_ARRIVALS = 256;
   private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
 
+  /** A turn also ends once it has so much for other threads, which get none of it before then. */
+  private static final long TURN_MAIL_BYTES = 8 << 20;
+
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   final EventLoop executor;
@@ -49,6 +52,7 @@ final class Lane {
   private volatile Thread thread;
   private Future<?> alarm;
   private long alarmNanos;
+  private long mailBytes;
 
   Lane(EventLoop executor, Services services) {
     this.executor = executor;
@@ -198,7 +202,8 @@ final class Lane {
 
   /** Returns false if the node has ended. */
   private boolean runHandlers() {
-    for (int handled = 0; handled < TURN_INPUTS; handled++) {
+    mailBytes = 0;
+    for (int handled = 0; handled < TURN_INPUTS && mailBytes < TURN_MAIL_BYTES; handled++) {
       if (services.health().hasEnded()) {
         return false;
       }
@@ -247,9 +252,22 @@ final class Lane {
         services.health().mark(Directory.UNDELIVERABLE);
       } else {
         pass(cell.lane, new Input.Message(cell, envelope.message()));
+        if (cell.lane != this) {
+          countUntilHandled(cell, envelope.message());
+        }
       }
     }
     sent.clear();
+  }
+
+  private void countUntilHandled(Cell to, Object message) {
+    Binding.Mail mail = to.binding.mail();
+    long bytes = mail.bytes().applyAsLong(message);
+    if (bytes >= MemoryPool.SMALL_BYTES) {
+      mailBytes += bytes;
+      mail.pool().add(bytes);
+      pass(to.lane, new Input.Chore(() -> mail.pool().add(-bytes)));
+    }
   }
 
   private void pass(Lane lane, Input input) {

@@ -11,13 +11,18 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class MemoryPool {
   /** Shares are counted in steps of this size, so ordinary traffic seldom writes what is shared. */
-  private static final long SMALL_BYTES = 16 << 10;
+  static final long SMALL_BYTES = 16 << 10;
 
   private final long limitBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
   public MemoryPool(long limitBytes) {
     this.limitBytes = limitBytes;
+  }
+
+  /** Counts bytes that no machine holds, or takes them off again if the number is negative. */
+  void add(long bytes) {
+    heldBytes.addAndGet(bytes);
   }
 
   Share newShare() {

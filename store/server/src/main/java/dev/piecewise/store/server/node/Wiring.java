@@ -10,6 +10,7 @@ import dev.piecewise.runtime.codec.TypeTable;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
@@ -121,7 +122,10 @@ final class Wiring {
                     Coordinator.REQUEST_MEMORY,
                     memory.requests,
                     Coordinator.RESULT_MEMORY,
-                    memory.results)),
+                    memory.results))
+            .countingMail(
+                memory.shards,
+                mail -> mail instanceof Shard.Voted voted ? voted.vote().resultBytes() : 0),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
             .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
