@@ -140,3 +140,16 @@ An independent review found four changes to the tests of admission control that 
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The front door and the budgets of memory, since faa236d
+
+An independent review read these changes. It planted no bugs to confirm its judgements.
+
+| Change | Judgement |
+|---|---|
+| `CommandTableTest.aKeyOrAnIdMayHaveAKibibyte` expects `RefusedWatch` for `WATCH` | Stricter. The lengths are the same, and 1,024 bytes may draw neither kind of refusal |
+| `CommandTableTest` lost `TXN t UNTIL 1501` | As strict. The parser has no clock now. `CoordinatorTest` demands the error one millisecond past the limit and none at it, and `WrongClockTest` demands its text from a real node |
+| `FrontDoorTest` asks `PIECEWISE node` where it asked `PIECEWISE x` | As strict. Other words now need an operator. The order of replies and the closing are demanded as before, and the old words are tried with and without logging in |
+| `Doorstep` answers a `TXN`, and `SheddingTest` builds its table without a clock | The first is new, and the second follows an API. No assertion changed |
+| `ConnectionModel` orders its conversations with a lambda | The same order, so the same model |
+| The new `NodeMemoryTest` demanded `-TRYAGAIN` at the first try | A disk that stalls for 5 s makes that an honest `-INDOUBT`. We saw no such failure, but the request is now repeated after one. It must still end in `-TRYAGAIN`, and no try may have changed a value |

@@ -31,7 +31,9 @@ class NodeMemoryTest {
         for (String key : keys) {
           assertThat(settled(() -> client.call("SET", key, LARGE))).isEqualTo("+OK\r\n");
         }
-        assertThat(appendToAll(client, keys)).startsWith("-TRYAGAIN");
+        // A disk that stalls for seconds leaves even a refusal in doubt.
+        assertThat(repeatedWhile("INDOUBT", () -> appendToAll(client, keys)))
+            .startsWith("-TRYAGAIN");
         for (String key : keys) {
           assertThat(settled(() -> client.call("STRLEN", key)))
               .isEqualTo(":" + LARGE.length() + "\r\n");
@@ -47,9 +49,13 @@ class NodeMemoryTest {
   }
 
   private static String settled(Exchange exchange) throws IOException {
+    return repeatedWhile("TRYAGAIN|INDOUBT", exchange);
+  }
+
+  private static String repeatedWhile(String errors, Exchange exchange) throws IOException {
     long deadlineNanos = System.nanoTime() + TestCluster.PATIENCE.toNanos();
     String reply = exchange.reply();
-    while (reply.matches("(?s)-(TRYAGAIN|INDOUBT).*") && System.nanoTime() < deadlineNanos) {
+    while (reply.matches("(?s)-(" + errors + ").*") && System.nanoTime() < deadlineNanos) {
       reply = exchange.reply();
     }
     return reply;
