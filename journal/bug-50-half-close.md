@@ -14,3 +14,6 @@ at once, and is parsed as room appears, 256 KiB in a turn. The connection ends o
 instead, the old code still ran out of heap, and with the fix a bystander waited 0.1 s.
 
 **Cost.** What waits in that way is copied once more.
+
+**Review.** An independent review accepts the change to the script. Only the way in which the clients hold the node back differs; the bytes that wait, the half-close and the verdict are the same. It ran
+the changed script again: faa236d ran out of heap, and with the fix a bystander waited 0.1 s. The unchanged script was stopped after 70 s, before it had filled the buffers.

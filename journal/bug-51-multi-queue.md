@@ -10,3 +10,5 @@
 **Test.** `FrontDoorTest.multiCountsTheWordsThatSessionCommandsKeep`.
 
 **Cost.** The words of those commands now count towards the 8 MiB of a `MULTI`.
+
+**Review.** An independent review reran the script, which passes, and read what every other command keeps in `MULTI`. The answers to `COMMAND` are shared, and the rest is weighed. It found nothing.

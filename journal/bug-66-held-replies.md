@@ -10,3 +10,6 @@ against the memory of all clients: `MeteredConnection` tells the socket.
 **Test.** `FrontDoorTest.repliesThatWaitForAnEarlierOneAreBoundedAndCounted` fails if either half is missing.
 
 **Cost.** A large read behind a slow one is done twice, and reads behind it that have not begun wait for it.
+
+**Review.** An independent review reran the script, which passes. It read the dropping of answers for a wrong order or a read that is never asked again, and found neither. In a dump of a node under
+400 pipelining readers, the connections held about 210 MiB, which is within the clients' part of the heap.

@@ -9,3 +9,5 @@
 **Test.** `FrontDoorTest.clientInfoHasEveryFieldThatRedisPyReadsAsANumber`.
 
 **Cost.** None.
+
+**Review.** An independent review reran the script with redis-py 4.3.4, which passes, and tried nothing else.
