@@ -134,12 +134,85 @@ An independent review found four changes to the tests of admission control that 
 
 | Change | What was lost | Now |
 |---|---|---|
-| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | It belongs with B57: the test needs four and eight loaders, which it can pass only once that bug is fixed. Until then `known-issues/run B57` shows the refusals |
+| T1. `OverloadTest.loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin` was changed after it failed (ea2f699), and its first form is in no commit | It tries two loaders for each coordinator, and overload takes three growths of a queue, so joining can hardly fail it. In the same harness, four that join half a second apart draw a million refusals. That hid B57 | `loadersThatJoinOneAfterAnotherAreNoOverload` has four, five and eight loaders, and passes since B57 was fixed |
 | T2. `coordinator.refines.crowded` became `refines.shedding` (ea2f699) | It had one client where there had been three, and no longer had to reach "waited for a slow shard" and "refused: slow shard". No bug was hidden: the old check holds, but its clients ask too little to reach its two refusals any more | `refines.shedding` demands both marks. `refines.crowded` is back with three clients, its old bounds and all its old marks, and it must also answer a shed client early. For that it has the smaller limits of `refines.shedding`, and one client sends three requests at once. The others send one each, where they sent three in turn: with more, over 100,000 states of the model explained a run. Each client has a coordinator of its own, so no refinement sheds one client beside another at the same coordinator |
 | T3. `coordinator.safety.crowded` lost the mark "looked before it queued" with the line that had it (de1a447) | No check had to reach its successor, where a coordinator looks each id up first because clients are resending | That branch has the mark "admitted while clients resend", and the check demands it |
 | T4. `coordinator.refines.gate` got `Shedding.NEVER` (de1a447), and became `refines.admission` (ea2f699) | Its marks and bounds stayed, but the only exhaustive check of admission had shedding switched off | `refines.admission.shedding` is a second exhaustive check, with shedding on and the same bounds and marks. It must also answer a shed client early, and holds in about 13,000 states |
 
 The restored checks hold, and no planted bug was run against them.
+
+# The changes that came with the fixes to transactions
+
+An independent review judged these. None needed to be put back.
+
+| Change | Judgement |
+|---|---|
+| `UNTIL 1501` left `CommandTableTest` | As strict. `CoordinatorTest` pins both sides of the same boundary, and `WrongClockTest` the error. Neither the old test nor the new had the greatest number, which [the fix broke](bug-09-slow-clock-refuses-a-resend.md) |
+| `ParticipantTest` demands an id after 75 minutes, not 60, and its end after 90, not 75 | Stricter for the promise, and the window is as wide. The later end is the fix's recorded cost |
+| `ParticipantTest` has another pair of keys with one cursor; `NodeTest` expects format 4 | As strict. The first still asserts that the pair collides |
+| `HonestDecisions` allows an early abort of an attempt that only reads or has a decline | Wider by just what the contract now allows. It allows no early commit, and no early abort of what may write. It does not check that the votes go unused afterwards, which the refinements do |
+| `AnyCoordinator` sends that abort | Stricter for the shards, which meet more behaviours |
+| `EachIdOnce` does not count renewals | As strict for all that runs operations, so long as a renewal has none. The monitor takes that on trust, but `refines.moved-deadline` reads how often the operations ran |
+| `withdrawn-means-failed.schedule` also loses the coordinator's abort | As strict. With the patch, the coordinator takes its attempt for one that cannot write, and now aborts it, which hid the wrong answer in this schedule. The patch, the refinement that must break and the other steps are the same |
+| `declines-starve-a-credit.trace` was edited by hand | As strict. Word by word, it gained only `renews=false`, a `staleAtMillis` that means never, and a checksum. `OldBugsTest` still plants its bug |
+| `OverloadTest` and `Crowd` | Two tests were added, and no older one changed. `Crowd` answers claims and lookups, which only the new test sends |
+| T1 | Restored. All four new cases fail without the fix of B57 |
+| T3, T4 | Restored, by reading. The mark of T3 is demanded, and the new exhaustive check has T4's bounds and marks, with shedding on |
+| `rerouted-attempt-starts-afresh.patch` | One line of its context follows the code |
+
+# The changes for the secret, and for B15
+
+An independent review read these against faa236d.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` and `ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` pass `--suspect-after=1500` | As strict. The old tests were wrong: with 400 ms of sleep after the pauses both fail on a correct store, because no vote is ever left undecided. With the flag both pass, with the sleep and without. Each was run once. The flag is no limit that the store must meet, and the faults and assertions are the same. The leader still steps down: one test waits for that, and in the other we saw it before the kill. Neither can pass without its scene. The race is now 1.5 s wide, and not gone; and these two no longer run `recover` with the default detector, as the other cases do |
+| `HostilePeersTest` plays peers that have the secret | As strict. Without it they would be turned away before the limits under test. The numbers and assertions are the same, and the silent stranger of the flood still proves nothing. The deaf peer turns deaf after the handshake, and before its hello as it did. A new case bounds the frames of one who has no proof |
+| `LinkTest` and the fuzz target `frames` do the same, and `LinkTest` forgets strangers at the bad moment | As strict, and stricter |
+| `LinkTest` asks whether the peer is suspected before it sends the answer, not after (by this review) | The same demand: speech on the older connection ends the suspicion. After the answer the peer is pinged and never replies, so a stall of 250 ms would have failed the test |
+| `AbsurdPeerTest` has the secret, and sends three more messages | Stricter |
+| `FrontDoorTest` asks `PIECEWISE node` in place of `PIECEWISE x` | As strict. An unknown question now needs an operator |
+| `TestCluster` kills nodes that were added, reads their logs, and fails if one still runs | Stricter |
+# The checker's fixes since faa236d
+
+An independent review read the changes to tests that came with B11 to B14 and B28 to B38.
+
+| Change | Judgement |
+|---|---|
+| `AgendaTest` expects `INCONCLUSIVE` of a search that was cut off and missed its goal | Stricter. The old `SAMPLED` was part of B11, and is still demanded of the same search without the goal |
+| The comparators of `FrozenTest`'s fixture and of `ConnectionModel` are lambdas | As strict. The orders are the same, and a new test demands that the old form is refused |
+| `CheckAndReplayTest.aPlanPrintsWhatItRestsOn`; `ConformanceTest` | Stricter. They add assertions, and follow a new signature |
+| The search for the start of `DuplicateIdChecks` has four timers, not none | As strict. It bounds only the way to a starting state. The goal and the bounds from there are the same |
+| `FoundingStagesTest` is new | It demands only that some timer is allowed, not that four are enough. B37's script, which plants the patch, passes |
+| `OverdueTest` had to find its violation within 3 s | It could have failed on a busy machine, though it was not seen to. The review gave it twice the time whenever a run ends before its slow part begins. A run that gets there is judged as before |
+| The review changed `NamesakesTest` | Its check that must be accepted is now built by the same code as the plan's, and two more must be refused |
+
+`StoppedEarlyTest`, `LargeModelTest` and `LauncherTest` do not depend on a clock. `OddFaultsTest` would fail only if a handler got no core for 2 s while the watchdog ran.
+
+# The changes for the floors, and for `recover`
+
+An independent review read these against faa236d.
+
+| Change | Judgement |
+|---|---|
+| `DamageChecks` drops two limits on damage, and `two-lost-logs-at-any-time` always runs | Stricter |
+| `ForcedRestartChecks` has two more checks | As strict. None of them salvages |
+| `FormerReplicaChecks` demands the mark of the new mechanism in place of the old one's | As strict, with the same invariants |
+| `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
+| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
+| Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
+# The fixes for damaged disks
+
+An independent review read the changes since faa236d to these tests.
+
+| Change | Verdict |
+|---|---|
+| `DamageTest` flips byte 30 of a log's first block instead of byte 9 | Weaker in one place, and put back. A running node used to lose every replica's log under load, and now lost only its topology. The test flips both headers there, and demands that all disks were emptied |
+| Its test of two damaged logs flips the entry itself, after one more write | As strict. The old flip was not in the last block either |
+| `awaitRepair` demands the folder that it used to forbid | The opposite on purpose (B21) |
+| `SharedLogTest` replays a payload without a header | As strict: the same 22 bytes |
+| `FirstRowsTest` names format 2 | As strict |
+| `PacingTest` expects the row `copied` in a copy | As strict: it still compares every row |
 
 # The front door and the budgets of memory, since faa236d
 

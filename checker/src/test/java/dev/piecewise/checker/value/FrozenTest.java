@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -124,6 +125,48 @@ class FrozenTest {
     assertThatThrownBy(() -> Frozen.of(new PriorityQueue<Integer>(Comparator.comparing(due::get))))
         .isInstanceOf(CannotCopy.class)
         .hasMessageContaining("lambda");
+  }
+
+  @Test
+  void aCollectionWhoseKeysHaveChangedInPlaceIsRefused() {
+    Comparator<int[]> byDue = (a, b) -> Integer.compare(a[0], b[0]);
+    int[] first = {1};
+    List<int[]> jobs = List.of(first, new int[] {2}, new int[] {4}, new int[] {3});
+    var heap = new PriorityQueue<>(byDue);
+    var set = new TreeSet<>(byDue);
+    var map = new TreeMap<int[], Integer>(byDue);
+    heap.addAll(jobs);
+    set.addAll(jobs);
+    jobs.forEach(job -> map.put(job, 0));
+    for (Object sorted : List.of(heap, set, map)) {
+      first[0] = 1;
+      assertThat(Frozen.of(sorted).thaw()).hasSameClassAs(sorted);
+      first[0] = 5;
+      assertThatThrownBy(() -> Frozen.of(sorted)).hasMessageContaining("is out of order");
+    }
+  }
+
+  static final class Jobs {
+    final PriorityQueue<Integer> queue = new PriorityQueue<>((a, b) -> dueOf(a) - dueOf(b));
+    final Set<Set<Integer>> batches = new LinkedHashSet<>();
+    final Map<Integer, Integer> due = new TreeMap<>(Map.of(1, 20, 2, 10));
+
+    int dueOf(int job) {
+      return due.get(job);
+    }
+  }
+
+  @Test
+  void aComparatorMayReadAFieldThatIsDeclaredLater() {
+    var jobs = new Jobs();
+    jobs.queue.addAll(List.of(1, 2));
+    var batch = new TreeSet<Integer>(jobs.queue.comparator());
+    batch.addAll(jobs.queue);
+    jobs.batches.add(batch);
+
+    var copy = (Jobs) Frozen.of(jobs).thaw();
+    assertThat(copy.queue.peek()).isEqualTo(2);
+    assertThat(copy.batches.contains(Set.of(1, 2))).isTrue();
   }
 
   @Test
