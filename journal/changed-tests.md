@@ -222,3 +222,15 @@ A second independent review read them.
 |---|---|
 | `OverdueTest` doubles its time while nothing has been found | As strict. It tries again only if the search had not gone past finding the violation. A violation that is dropped during its confirmation fails it at once |
 | `NamesakesTest` accepts a check from the same lambda, where it accepted one from an equal text | Stricter. It still refuses the old namesake, and two more |
+# The front door and the budgets of memory, since faa236d
+
+An independent review read these changes. It planted no bugs to confirm its judgements.
+
+| Change | Judgement |
+|---|---|
+| `CommandTableTest.aKeyOrAnIdMayHaveAKibibyte` expects `RefusedWatch` for `WATCH` | Stricter. The lengths are the same, and 1,024 bytes may draw neither kind of refusal |
+| `CommandTableTest` lost `TXN t UNTIL 1501` | As strict. The parser has no clock now. `CoordinatorTest` demands the error one millisecond past the limit and none at it, and `WrongClockTest` demands its text from a real node |
+| `FrontDoorTest` asks `PIECEWISE node` where it asked `PIECEWISE x` | As strict. Other words now need an operator. The order of replies and the closing are demanded as before, and the old words are tried with and without logging in |
+| `Doorstep` answers a `TXN`, and `SheddingTest` builds its table without a clock | The first is new, and the second follows an API. No assertion changed |
+| `ConnectionModel` orders its conversations with a lambda | The same order, so the same model |
+| The new `NodeMemoryTest` demanded `-TRYAGAIN` at the first try | A disk that stalls for 5 s makes that an honest `-INDOUBT`. We saw no such failure, but the request is now repeated after one. It must still end in `-TRYAGAIN`, and no try may have changed a value |
