@@ -170,6 +170,33 @@ class FrozenTest {
   }
 
   @Test
+  void sortedSetsThatFollowAPlainElementStayApart() {
+    var all = new LinkedHashSet<Object>(List.of("plain", descending(1), descending(2)));
+
+    assertThat((Set<?>) Frozen.of(all).thaw()).hasSize(3);
+  }
+
+  record NeverEmpty(TreeSet<Integer> all) {
+    NeverEmpty {
+      assertThat(all).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aRecordGetsAWholeSetThatWasMetBefore() {
+    TreeSet<Integer> all = descending(1);
+    var both = new ArrayList<Object>(List.of(all, new NeverEmpty(all)));
+
+    assertThat(Frozen.of(both).thaw()).isEqualTo(both);
+  }
+
+  private static TreeSet<Integer> descending(int only) {
+    var set = new TreeSet<Integer>((a, b) -> Integer.compare(b, a));
+    set.add(only);
+    return set;
+  }
+
+  @Test
   void accessOrderIsRefused() {
     assertThatThrownBy(() -> Frozen.of(new LinkedHashMap<>(4, 1, true)))
         .isInstanceOf(CannotCopy.class);

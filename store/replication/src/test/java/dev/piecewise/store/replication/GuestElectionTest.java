@@ -1,0 +1,223 @@
+package dev.piecewise.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Three real replicas, driven by hand, while a sole member brings in the other two. */
+class GuestElectionTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  private final Queue<Runnable> work = new ArrayDeque<>();
+  private final List<Node> nodes = ALL.stream().map(Node::new).toList();
+
+  @Test
+  void aGuestThatHasMoreThanTheRestartedMemberIsElected() {
+    var listed = new Log.Listed(0, ALL);
+    nodes.forEach(Node::boot);
+    Node member = nodes.getFirst();
+    Node slow = nodes.getLast();
+    member.take(new Log.Found(List.of(0)));
+    member.take(new Log.Listed(0, List.of(0)));
+    nodes.forEach(node -> node.take(listed));
+    slow.hears = 0;
+    member.take(new Log.ChangeMembers(member.reign, ALL, 1));
+    for (int beat = 0; beat < 3; beat++) {
+      member.fire(Reminder.Plain.HEARTBEAT);
+    }
+
+    // The mark that registers the slow guest reaches the other, but not the member's own disk.
+    member.syncs = false;
+    long shared = nodes.get(1).lastIndex();
+    for (int beat = 0; beat < 10 && nodes.get(1).lastIndex() == shared; beat++) {
+      slow.hears = 1;
+      member.fire(Reminder.Plain.HEARTBEAT);
+    }
+    slow.hears = Integer.MAX_VALUE;
+    member.boot();
+    assertThat(nodes.get(1).lastIndex()).isGreaterThan(member.lastIndex());
+    member.take(listed);
+
+    for (int round = 0; round < 10 && !isAnyElected(); round++) {
+      nodes.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+    }
+    assertThat(isAnyElected()).isTrue();
+  }
+
+  private boolean isAnyElected() {
+    return nodes.stream().anyMatch(node -> node.replica.status().elected());
+  }
+
+  private void settle() {
+    while (!work.isEmpty()) {
+      work.remove().run();
+    }
+  }
+
+  private final class Node implements Context, Disk {
+    private final int id;
+    private final Set<Object> timers = new HashSet<>();
+    private TreeMap<Bytes, Object> rows;
+    private TreeMap<Bytes, Object> durable = new TreeMap<>();
+    private Replica replica;
+    private long incarnation;
+    private long reign;
+    private boolean syncs;
+
+    /** How many more messages reach it. */
+    private int hears = Integer.MAX_VALUE;
+
+    Node(int id) {
+      this.id = id;
+    }
+
+    void boot() {
+      rows = new TreeMap<>(durable);
+      timers.clear();
+      syncs = true;
+      incarnation++;
+      replica = new Replica(ReplicationSettings.standard());
+      replica.start(this);
+      replica.receive(new Log.Open(0, Log.NO_STAMP), this);
+    }
+
+    void take(Object message) {
+      replica.receive(message, this);
+      settle();
+    }
+
+    void fire(Object reminder) {
+      remindIfSet(reminder);
+      settle();
+    }
+
+    private void remindIfSet(Object reminder) {
+      if (timers.remove(reminder)) {
+        replica.remind(reminder, this);
+      }
+    }
+
+    long lastIndex() {
+      return replica.status().lastIndex();
+    }
+
+    @Override
+    public Object get(Bytes key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public List<Row> scan(Bytes from, Bytes to, int limit) {
+      return rows.subMap(from, to).entrySet().stream()
+          .limit(limit)
+          .map(row -> new Row(row.getKey(), row.getValue()))
+          .toList();
+    }
+
+    @Override
+    public void write(List<? extends Change> changes) {
+      for (Change change : changes) {
+        switch (change) {
+          case Put(var key, var value) -> rows.put(key, value);
+          case Delete(var key) -> rows.remove(key);
+          case DeleteRange(var from, var to) -> rows.subMap(from, to).clear();
+        }
+      }
+    }
+
+    @Override
+    public void sync(Object reminder) {
+      if (syncs) {
+        durable = new TreeMap<>(rows);
+        work.add(() -> replica.remind(reminder, this));
+      }
+    }
+
+    @Override
+    public Ref<?> self() {
+      return Log.REPLICA.at(id);
+    }
+
+    @Override
+    public <M> void send(Ref<M> to, M message) {
+      Node receiver = nodes.get(to.node());
+      if (message instanceof Log.Lead lead) {
+        reign = lead.reign();
+      } else if (message instanceof Raft.Message && receiver.hears > 0) {
+        receiver.hears--;
+        work.add(() -> receiver.replica.receive(message, receiver));
+      }
+    }
+
+    @Override
+    public Disk disk() {
+      return this;
+    }
+
+    @Override
+    public void setTimer(Object reminder, Duration earliest, Duration latest) {
+      timers.add(reminder);
+    }
+
+    @Override
+    public void cancel(Object reminder) {
+      timers.remove(reminder);
+    }
+
+    @Override
+    public void soon(Object reminder) {
+      if (timers.add(reminder)) {
+        work.add(() -> remindIfSet(reminder));
+      }
+    }
+
+    @Override
+    public long incarnation() {
+      return incarnation;
+    }
+
+    @Override
+    public long clockMillis() {
+      return 0;
+    }
+
+    @Override
+    public int choose(int bound) {
+      return 0;
+    }
+
+    @Override
+    public void mark(String name) {}
+
+    @Override
+    public void onSuspicion(int node, Object reminder) {}
+
+    @Override
+    public void stop() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face, String name) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
