@@ -235,3 +235,46 @@ The other gaps of the fourth look remain, and only one reply to the separate cli
 
 The fourth look's client and checker were run again at 6884258, after the new admission control, with seed 149735: 15 faults, 524,847 requests, and no violation. That load is too light to have a client shed.
 Under overload, only the ledger's own audit has been run.
+
+## The frozen list, after the fixes to the known bugs
+
+An independent check held the store to the 77 promises that were listed at faa236d, with the clients and the judge that were written then. Each node was its own process, on ten cores of a busy machine.
+**The recorded runs found no wrong answer and no lost write, but several promises are still broken**; they are listed below the runs.
+
+The *default acts* are load, overload, faults and resharding on six nodes, then wrong clocks, then the verbs. The *faults of disks* are twelve faults of disks and of identity. Eight *new faults* were added, under the same judge:
+
+- Two nodes are lost for good while the third replica lags, and `recover` is run. This comes in four forms: plain, with the lost nodes waking afterwards, just after a split, and at a random moment near the end of one.
+  The judged clients begin at the loss, before `recover`, and all that they are told must hold. A second client makes the earlier load, which is not judged.
+- Two logs vanish while the third replica lags. The shards must stay unavailable. Then one log is put back and the whole history is judged, or else `recover` is run.
+- One node is lost and all others restart. Two logs survive, so `recover` may lose nothing.
+- A node is paused for three times the retention time, with transfers in its sockets that are meanwhile committed through other nodes.
+
+| At | Run | Seed | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|---|---|
+| 57b8907 | Default acts | 2354 | 901,214 | 178,607 | Held, but its record shows the breach of P59, which the judge did not look for |
+| 57b8907 | All twelve faults of disks, in two runs | 2354 | 487,294 | 61,632 | Held |
+| 57b8907 | Ten power cuts of all nodes | 2354 | 8,292 transfers | 6,910 | Held |
+| 57b8907 | The same, with syncs that do nothing | 2354 | | | Broken at the first cut, as it must be |
+| 57b8907 | Former replicas on old disks, with no load | | | | Held |
+| 57b8907 | Plain `recover`; a log put back; the long pause | 2354 | 383,102 | | **The first broke P1, P11, P30 and P34**, all by one outage (see below). The others held |
+| 57b8907 | `recover` after a split, as first written | 2354 | | | **Could not tell**, and was stopped. It cut a replica off before the child was founded, so the split stayed `pending`. It showed the breach of P59 |
+| 57b8907 | `recover` with two lost logs, and with two that survive | 2354 | 66,985 | | Held |
+| 57b8907 | The four forms of `recover`, after both corrections of the check | 2354 | 91,859 | 11,913 | Held |
+| faa236d | The long pause, and lost nodes that wake | 2354 | 77,024 | | Both broken, as they must be: 602 transfers were applied twice, and acknowledged writes were lost. The other six were not tried on this commit |
+| 06170ea | Default acts | 22852 | 1,072,170 | 199,137 | Held |
+| 06170ea | All eight new faults | 22852 | 251,930 | 28,612 | Held |
+| 06170ea | The known issues B16, B19, B21, B23, B24, B26 and B27 | | | | **Each showed its lost data or wrong answer** |
+| a69c420 | Default acts | 11449 | 1,037,448 | 165,787 | Held |
+| a69c420 | Seven faults of disks: flipped bits in tables and in logs, a shard moved back and removed nodes (both in place), a replaced node, a foreign table, full disks | 11449 | 235,421 | 30,342 | Held |
+| a69c420 | The new faults, except plain `recover` and the one during a split | 11449 | 211,290 | 22,896 | Held |
+
+**The outage.** Two of five founders had been removed by `recover`. All nodes were then restarted, one on an empty folder. That node counted the removed founders as silent and never began to serve, so every shard stayed unavailable.
+The check had left out a step of the manual, which is to mark removed nodes in the description; with that step the same fault held. Still, the section on `recover` did not mention the step at 57b8907, and `status` advised giving up the node that was waiting.
+
+**Broken promises.**
+
+- **P59, one JSON document.** At 57b8907 a resharding verb that failed printed two. 4b1e27c fixed that, and a refused `split` printed one at a69c420.
+- **P65, the interface's names, is unmet.** At 57b8907 its seven commands, `backup`, `restore` and `up --secure` were all unknown, and a node's description had no `http` address.
+- **P1 to P4, P6 to P8, P36 and P54** are broken, in the wide form that the list gives them, by the seven known issues above. The scripts of the other known issues were not run.
+
+**Not exercised:** P51, P56, P57, and P66 to P77. For most promises from P41 on, only some parts were tried. Nothing aims at the exact moment of [bug 18](bug-18-writes-during-recover.md), and the new faults do not meet overload or wrong clocks.
