@@ -20,3 +20,6 @@ cut, and its script is among the known issues.
 **Review.** The first fix asked those nodes only in the poll. An independent review broke it with a new seed of the same check: a support that answered a poll from before the crash still counted.
 A vote names the candidate's incarnation, so they now vote too. Such a node also votes for a shorter log, if its own log names the candidate as the only member and it knows of no commit beyond
 the candidate's. Otherwise a tail that the member had sent but not synced would stop it for good. The review also found that `status` did not name the node that the member waits for (`DiagnosisTest`).
+
+A second review found that this change could stop an election for good. Only a restarted candidate asked the guests, so a guest with the longest log won each poll and no vote.
+Every candidate now asks them (`GuestElectionTest`, which failed before).

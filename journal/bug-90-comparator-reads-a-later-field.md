@@ -11,10 +11,10 @@ A wrong machine was `exhausted`, and the right one failed.
 
 **Cost.** None was measured.
 
-**Left.** A collection inside a record is filled before the record is constructed, since the constructor may read it. `known-issues/run B90` shows that the wrong machine then still passes.
+**Left.** A collection inside a record, or before a record that refers to an earlier object, is filled before the record is constructed, since the constructor may read it. `known-issues/run B90` shows that the wrong machine then still passes.
 Nor can a comparator read a later collection that is itself filled last.
 
-**Review.** An independent review found two cases that were right before the fix, and are now wrong. Both are open, and `known-issues/run B90` shows them too.
+**Review.** An independent review found two cases that were right before the fix, and wrong after it. Both are fixed, each with a test in `FrozenTest` that failed before.
 
-- Only the first key of a linked set is tested for being plain. Sorted sets that follow a plain key are still empty when they are added, so they count as one, and a wrong machine passes. The fix to try is to test every key.
-- A record is constructed before a sorted collection is filled, if an earlier field holds that collection too. A constructor that refuses an empty one then ends `check` with a stack trace.
+- Only the first key of a linked set was tested for being plain, so sorted sets that followed it were added while still empty, and counted as one. Now every key is tested.
+- A record was constructed before a sorted collection that an earlier field holds too. A record that refers to any earlier object now has all earlier collections filled first.

@@ -28,6 +28,7 @@ final class Thawer {
   private final List<Runnable> postponed = new ArrayList<>();
 
   private int position;
+  private int backReferences;
 
   Thawer(Object[] tokens, boolean backwards) {
     this.tokens = tokens;
@@ -55,6 +56,7 @@ final class Thawer {
     if (token instanceof Frozen.Open open) {
       return build(open);
     } else if (token instanceof Frozen.Again again) {
+      backReferences++;
       return seen.get(again.index());
     }
     return token instanceof Frozen.Kept kept ? kept.object : token;
@@ -65,9 +67,11 @@ final class Thawer {
     switch (kind) {
       case RECORD, LAMBDA, OPTIONAL -> {
         int earlier = postponed.size();
+        int references = backReferences;
         List<Object> parts = next(open.parts());
         if (kind == Kind.RECORD) {
-          fillPostponed(earlier); // Its constructor may look at them.
+          // Its constructor may look at them, and at any earlier one that its parts lead back to.
+          fillPostponed(backReferences == references ? earlier : 0);
         }
         return Values.assemble(kind, open.shape(), parts, false, backwards);
       }
@@ -116,7 +120,12 @@ final class Thawer {
         return false;
       }
     }
-    return !parts.isEmpty() && (order != null || !Values.isPlain(parts.getFirst()));
+    for (int key = 0; key < parts.size(); key += container instanceof Map<?, ?> ? 2 : 1) {
+      if (order != null || !Values.isPlain(parts.get(key))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @SuppressWarnings("unchecked")

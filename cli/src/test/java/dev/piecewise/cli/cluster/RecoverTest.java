@@ -275,7 +275,7 @@ class RecoverTest {
 
   @Test
   void aChildThatOnlyTheTablesRememberIsRestartedFromThem() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=1")) {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=20")) {
       cluster.killAll();
       for (int node : List.of(0, 1, 2)) {
         DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
@@ -283,8 +283,12 @@ class RecoverTest {
       cluster.run("up").succeeds();
       cluster.run("split", 0).succeeds();
       write(cluster, 0);
-      // A table is saved some time after its writes.
-      write(cluster, 0);
+      // So the shards save their tables, and the directory, with its few commands, does not.
+      try (var client = cluster.connect(0)) {
+        for (int key = 0; key < 400; key++) {
+          insist(client, "SET", "filler" + key, "1");
+        }
+      }
       cluster.run("down").succeeds();
       for (int node : List.of(0, 1, 2)) {
         Folders.erase(cluster.data(node).resolve("log"));

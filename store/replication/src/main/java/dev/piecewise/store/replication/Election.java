@@ -77,7 +77,7 @@ final class Election {
     await(context);
     if (mayStand()) {
       enter(Phase.POLLING);
-      tellOthers(polled(), ownPoll(), context);
+      tellOthers(ownPoll(), context);
       onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
     }
   }
@@ -165,7 +165,7 @@ final class Election {
       return false;
     }
     var request = new Raft.VoteRequest(term, self.node(), self.incarnation(), last());
-    tellOthers(self.witness().isSuspect() ? polled() : log.members().everyone(), request, context);
+    tellOthers(request, context);
     return count(self.witness(), context);
   }
 
@@ -249,8 +249,8 @@ final class Election {
     return log.pointAt(log.lastIndex());
   }
 
-  private void tellOthers(List<Integer> nodes, Raft.Message message, Context context) {
-    for (int node : nodes) {
+  private void tellOthers(Raft.Message message, Context context) {
+    for (int node : polled()) {
       if (node != self.node()) {
         self.send(node, message, context);
       }
