@@ -28,5 +28,6 @@ logs and tables have budgets of their own. Large attempts that wait for a shard 
 
 **Review.** An independent review reran both scripts, which pass, and then mixed large writers, wide appends and 400 readers of large values on one node with 8 threads. That still ran it out of heap,
 in two runs of two. A dump showed 1.1 GB of answers to reads on their way from the shards' threads to the coordinators'. A leader stops counting an answer when it sends it, and one turn of a thread could
-make hundreds. Now such a message counts against the leaders' pool until it is handled, and a turn ends once it has 8 MiB of them. Under the same load the heap held at most 981 MiB after a full collection,
-where it had held 1,941. `LargeMailTest` fails without either half. It costs a `-TRYAGAIN` for large work while the pool is full of answers. The same load showed [B94](bug-94-abandoned-large-reads.md).
+make hundreds. Now such a message counts against the leaders' pool until it is handled. In 80 s of the whole mix the heap held at most 1,150 MiB after a full collection, where it had held 1,941.
+`LargeMailTest` fails without the counting. It costs a `-TRYAGAIN` for large work while the pool is full of answers. We also tried to end a turn once it had 8 MiB of them. That made
+[B94](bug-94-abandoned-large-reads.md) far worse, and was taken out.

@@ -1,6 +1,6 @@
 """Shards go on reading large values for clients that have long gone, and meanwhile serve no large value to anyone else.
 
-Arguments: [SECONDS], for which to keep asking; 10 by default."""
+Arguments: [SECONDS], for which to keep asking; 5 by default."""
 from verdict import *
 import contextlib
 os.environ.pop("PIECEWISE_NODE_OPTIONS", None)
@@ -22,10 +22,10 @@ def main():
     crowd = [threading.Thread(target=read, args=(request,)) for request in [gets] * 300 + [compare] * 100]
     for t in crowd: t.start()
     for t in crowd: t.join()
-    gone, limit = now(), int((sys.argv + [10])[1])
+    gone, limit = now(), int((sys.argv + [5])[1])
     while unsure(reply := Client(0, 30).call("MGET", *keys[:7])) and now() - gone < limit: time.sleep(.5)
     need(c.alive(0), "a node that lives")
-    return unsure(reply), "%.0f s after the last reader had gone, an MGET got %s" % (now() - gone, reply.split()[0] if unsure(reply) else "its values")
+    return unsure(reply) or now() - gone > limit, "%.0f s after the last reader had gone, an MGET got %s" % (now() - gone, reply.split()[0] if unsure(reply) else "its values")
 
 
 judge(main)

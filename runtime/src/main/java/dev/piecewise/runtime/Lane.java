@@ -29,9 +29,6 @@ final class Lane {
   private static final int TURN_ARRIVALS = 256;
   private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
 
-  /** A turn also ends once it has so much for other threads, which get none of it before then. */
-  private static final long TURN_MAIL_BYTES = 8 << 20;
-
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   final EventLoop executor;
@@ -52,7 +49,6 @@ final class Lane {
   private volatile Thread thread;
   private Future<?> alarm;
   private long alarmNanos;
-  private long mailBytes;
 
   Lane(EventLoop executor, Services services) {
     this.executor = executor;
@@ -202,8 +198,7 @@ final class Lane {
 
   /** Returns false if the node has ended. */
   private boolean runHandlers() {
-    mailBytes = 0;
-    for (int handled = 0; handled < TURN_INPUTS && mailBytes < TURN_MAIL_BYTES; handled++) {
+    for (int handled = 0; handled < TURN_INPUTS; handled++) {
       if (services.health().hasEnded()) {
         return false;
       }
@@ -264,7 +259,6 @@ final class Lane {
     Binding.Mail mail = to.binding.mail();
     long bytes = mail.bytes().applyAsLong(message);
     if (bytes >= MemoryPool.SMALL_BYTES) {
-      mailBytes += bytes;
       mail.pool().add(bytes);
       pass(to.lane, new Input.Chore(() -> mail.pool().add(-bytes)));
     }

@@ -6,7 +6,6 @@ import static dev.piecewise.runtime.Stage.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Ref;
-import dev.piecewise.runtime.Puppet.Order;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -55,19 +54,6 @@ class LargeMailTest {
     gate.complete(true);
     stage.expect(LARGE, "after");
     assertThat(senderFindsRoom()).isTrue();
-  }
-
-  @Test
-  void itLeavesBeforeItsThreadDoesMore() throws InterruptedException {
-    Order more = _ -> gate.join();
-    tell(
-        node,
-        SENDER,
-        context -> {
-          context.send(RECEIVER, LARGE);
-          context.send(SENDER, more);
-        });
-    stage.expect(LARGE);
   }
 
   private boolean senderFindsRoom() {
