@@ -9,7 +9,8 @@ beside a cluster that could reach them.
 directory, since the old machines may boot in the same power cut as the rest. A restarted node waits three seconds before it relies on its own topology, so it hears first, and stops. It also stops if it
 has served alone and its topology no longer fits. A host that is asked by a node with a later topology now asks back.
 
-**Test.** `FormerReplicasTest.removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe`, with the directory down. Both scripts pass.
+**Test.** `FormerReplicasTest.removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe`, with the directory up and down. The first case fails without the fix; the second
+passes either way, since hosts without a directory ask around. Both scripts pass.
 
 **Cost.** Every node encodes the topology for each removed node, and dials its address, once a second, for good.
 

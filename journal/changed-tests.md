@@ -234,3 +234,16 @@ An independent review read these changes. It planted no bugs to confirm its judg
 | `Doorstep` answers a `TXN`, and `SheddingTest` builds its table without a clock | The first is new, and the second follows an API. No assertion changed |
 | `ConnectionModel` orders its conversations with a lambda | The same order, so the same model |
 | The new `NodeMemoryTest` demanded `-TRYAGAIN` at the first try | A disk that stalls for 5 s makes that an honest `-INDOUBT`. We saw no such failure, but the request is now repeated after one. It must still end in `-TRYAGAIN`, and no try may have changed a value |
+
+# A second review of the same changes
+
+| Change | Judgement |
+|---|---|
+| The schedules `clearance-for-an-earlier-start` and `chunk-out-of-turn` hold back node 2's polls | As strict. That only keeps the intended order, and they break the same promises |
+| Four patches were fitted to the votes of guests | They plant the same bugs, and `two-lost-logs-elect` is found again in 9 s |
+| `DrivenReplica` has an incarnation | It only follows the API |
+| Steering holds back a cue's node until a later cue's message is sent | `StoreDriftTest` is unchanged. It had become a matter of luck, since a replica now counts only once its table has opened. This changes which steps are tried, not what counts as confirmed |
+| `LinkTest` asks about suspicion earlier | As strict |
+
+The review also took out each fix to elections and `recover`. Two new tests passed all the same, and were changed until they failed: `aChildThatOnlyTheTablesRememberIsRestartedFromThem` now leaves the directory's
+table unsaved, and `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` also runs with the directory up.

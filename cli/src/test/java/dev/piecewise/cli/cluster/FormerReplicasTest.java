@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that a shard has left come back on folders from when they held it. */
 class FormerReplicasTest {
@@ -119,8 +121,10 @@ class FormerReplicasTest {
   }
 
   /** The old folders and their description know of no other node, and the directory is down. */
-  @Test
-  void removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe(boolean directoryDown)
+      throws Exception {
     Path image = backups.resolve("image");
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       set(cluster, 0, "old");
@@ -137,7 +141,7 @@ class FormerReplicasTest {
             Survey survey = grown.survey();
             return survey.reports().get(3).epoch() == survey.atlas().epoch();
           });
-      List.of(0, 1, 2, 4, 5).forEach(cluster::kill);
+      (directoryDown ? List.of(0, 1, 2, 4, 5) : FORMER).forEach(cluster::kill);
 
       var old = new ClusterFolder(image);
       try {

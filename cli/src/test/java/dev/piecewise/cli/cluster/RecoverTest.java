@@ -282,12 +282,9 @@ class RecoverTest {
       }
       cluster.run("up").succeeds();
       cluster.run("split", 0).succeeds();
-      write(cluster, 0);
-      // So the shards save their tables, and the directory, with its few commands, does not.
-      try (var client = cluster.connect(0)) {
-        for (int key = 0; key < 400; key++) {
-          insist(client, "SET", "filler" + key, "1");
-        }
+      // So the shards save every key, and the directory, with its few commands, saves nothing.
+      for (int pass = 0; pass < 5; pass++) {
+        write(cluster, 0);
       }
       cluster.run("down").succeeds();
       for (int node : List.of(0, 1, 2)) {
