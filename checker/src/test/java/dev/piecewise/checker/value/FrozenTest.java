@@ -176,7 +176,7 @@ class FrozenTest {
     assertThat((Set<?>) Frozen.of(all).thaw()).hasSize(3);
   }
 
-  record NeverEmpty(TreeSet<Integer> all) {
+  record NeverEmpty(Set<Integer> all) {
     NeverEmpty {
       assertThat(all).isNotEmpty();
     }
@@ -184,13 +184,13 @@ class FrozenTest {
 
   @Test
   void aRecordGetsAWholeSetThatWasMetBefore() {
-    TreeSet<Integer> all = descending(1);
+    Set<Integer> all = descending(1);
     var both = new ArrayList<Object>(List.of(all, new NeverEmpty(all)));
 
     assertThat(Frozen.of(both).thaw()).isEqualTo(both);
   }
 
-  private static TreeSet<Integer> descending(int only) {
+  private static Set<Integer> descending(int only) {
     var set = new TreeSet<Integer>((a, b) -> Integer.compare(b, a));
     set.add(only);
     return set;
