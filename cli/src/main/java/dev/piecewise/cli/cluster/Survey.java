@@ -293,7 +293,7 @@ public record Survey(
       return new Verdict(
           Health.UNAVAILABLE,
           soleMember
-              ? diagnosis.awaiting(silentHolders(), 0)
+              ? diagnosis.awaiting(silentHoldersAnd(awaitedBy(members)), 0)
               : diagnosis.awaiting(awaitedBy(members), 1));
     }
     boolean whole =
@@ -304,9 +304,9 @@ public record Survey(
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
   }
 
-  private List<Integer> silentHolders() {
+  private List<Integer> silentHoldersAnd(List<Integer> awaited) {
     return config.ids().stream()
-        .filter(node -> !config.node(node).coordinatorOnly())
+        .filter(node -> !config.node(node).coordinatorOnly() || awaited.contains(node))
         .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
         .toList();
   }
