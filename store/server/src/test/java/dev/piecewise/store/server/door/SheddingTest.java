@@ -28,6 +28,7 @@ class SheddingTest {
 
   @BeforeEach
   void connect() {
+    channel.freezeTime();
     var clients = new Clients(1, Long.MAX_VALUE);
     var shared =
         new ClientSocket.Shared(
@@ -48,6 +49,9 @@ class SheddingTest {
     assertThat(replies()).containsExactly("+first");
     answer("second");
     assertThat(replies()).containsExactly("+second", REFUSED, REFUSED);
+    // A socket that has refused rests, and is not read until that is over.
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runScheduledPendingTasks();
     send(TXN);
     answer("third");
     answer("fourth");
