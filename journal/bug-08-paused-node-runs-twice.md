@@ -39,3 +39,5 @@ A second review read the withdrawal and the shorter forgetting period, and found
 from a shard, a forgotten attempt gives `-INDOUBT`, and the job's ticks still end it. It wrote the case for what remains.
 It also paused one, two and all of four nodes for 4.5 to 14 s under load, with retention times of 4 and 16 s. Of 308,000 transactions that were each sent once, every one was answered, none of the
 7,568 that got `-TRYAGAIN` was applied, and each that got `COMMITTED` was applied once. It did not count how many of them were withdrawn.
+
+The script of what remains depends on a race: it showed the bug in two runs of three.

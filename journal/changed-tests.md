@@ -247,3 +247,12 @@ An independent review read these changes. It planted no bugs to confirm its judg
 
 The review also took out each fix to elections and `recover`. Two new tests passed all the same, and were changed until they failed: `aChildThatOnlyTheTablesRememberIsRestartedFromThem` now leaves the directory's
 table unsaved, and `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` also runs with the directory up.
+
+# `SheddingTest` and real time
+
+`refusalsKeepTheirPlacesAmongTheReplies` failed once in CI. A socket that has refused rests for up to a millisecond, and since [B50's fix](bug-50-half-close.md) it keeps what arrives meanwhile unparsed. The test sent
+during that rest, and then answered a request that had not been passed on. With time frozen it failed each time. It now freezes time and lets the rest end, with the same inputs and assertions. An independent
+review found it as strict, and saw it fail when refusals are misplaced.
+
+That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It has failed only with an added sleep, and is unchanged. Holding the event loops
+until the bytes are sent would remove the race.
