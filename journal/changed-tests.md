@@ -256,3 +256,13 @@ review found it as strict, and saw it fail when refusals are misplaced.
 
 That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It has failed only with an added sleep, and is unchanged. Holding the event loops
 until the bytes are sent would remove the race.
+
+# Other changes since faa236d
+
+These were read once more at the end. The changes to `RemovalChecks` and `Sites` were read only by their author.
+
+| Change | Judgement |
+|---|---|
+| `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
+| `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
+| `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
