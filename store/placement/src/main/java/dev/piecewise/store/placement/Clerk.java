@@ -125,7 +125,11 @@ final class Clerk {
       return pin(group, true);
     }
     for (int node : to) {
-      if (group.members().contains(node) ? roll.isDead(node) : roll.isDown(node)) {
+      Member member = chart().member(node).orElseThrow();
+      if (group.id() == Group.DIRECTORY && member.presence() != Member.Presence.STEADY) {
+        return refusal(Reason.WAS_ABSENT, node);
+      } else if (member.isAway()
+          || (group.members().contains(node) ? roll.isDead(node) : roll.isDown(node))) {
         return refusal(Reason.NODE_DOWN, node);
       }
     }
@@ -159,7 +163,8 @@ final class Clerk {
       return DONE;
     }
     if (member.role() != role) {
-      Loads loads = loads();
+      boolean holdsDirectory = group(Group.DIRECTORY).hosts().contains(node);
+      Loads loads = holdsDirectory ? loads().forGroup(Group.DIRECTORY) : loads();
       long others = loads.free().stream().filter(other -> other != node).count();
       if (role == Role.DRAINED && others < loads.groupSize()) {
         return refusal(Reason.TOO_FEW_NODES, loads.groupSize());

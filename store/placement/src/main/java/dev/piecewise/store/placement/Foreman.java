@@ -195,6 +195,7 @@ final class Foreman {
         case Group.Founding _ -> dropChild(group, context);
         case Group.Moving _ ->
             new Loads(register.draft(), roll::isUp, settings.replicas())
+                .forGroup(group.id())
                 .mend(group.members(), node -> !roll.isDead(node))
                 .ifPresent(
                     to -> {

@@ -43,9 +43,30 @@ final class Loads {
     free =
         chart.members().stream()
             .filter(member -> member.role() == Member.Role.HOLDER && usable.test(member.id()))
+            .filter(member -> !member.isAway())
             .map(Member::id)
             .sorted(Comparator.comparing(node -> replicas[node]))
             .toList();
+  }
+
+  private Loads(Loads all, IntPredicate usable) {
+    chart = all.chart;
+    replicas = all.replicas;
+    leaders = all.leaders;
+    groupSize = all.groupSize;
+    free = all.free.stream().filter(usable::test).toList();
+  }
+
+  /** The same loads, with fewer nodes free. */
+  Loads only(IntPredicate usable) {
+    return new Loads(this, usable);
+  }
+
+  /** With only those nodes free that may hold this group: see {@link Absences}. */
+  Loads forGroup(int id) {
+    return id == Group.DIRECTORY
+        ? only(node -> chart.member(node).orElseThrow().presence() == Member.Presence.STEADY)
+        : this;
   }
 
   /** How many members each group should have. */

@@ -105,6 +105,7 @@ final class Planner {
         .flatMap(
             group ->
                 loads
+                    .forGroup(group.id())
                     .mend(group.members(), mayStay)
                     .filter(
                         to -> !to.equals(group.members()) && to.stream().noneMatch(roll::isDead))

@@ -68,17 +68,24 @@ final class Register {
   }
 
   void putMember(int id, Member.Addresses addresses, Member.Role role) {
-    long epoch = draft.epoch() + 1;
-    put(new Chart(epoch, List.of(new Member(id, epoch, addresses, role)), List.of()));
+    Member.Presence presence =
+        draft.member(id).map(Member::presence).orElse(Member.Presence.STEADY);
+    put(new Member(id, draft.epoch() + 1, addresses, role, presence));
+  }
+
+  void putPresence(Member member, Member.Presence presence) {
+    put(new Member(member.id(), draft.epoch() + 1, member.addresses(), member.role(), presence));
+  }
+
+  private void put(Member member) {
+    put(new Chart(member.epoch(), List.of(member), List.of()));
   }
 
   /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */
   void skipEpochs() {
     long epoch = draft.epoch() + EPOCHS_SKIPPED;
     Member any = draft.members().getFirst();
-    put(
-        new Chart(
-            epoch, List.of(new Member(any.id(), epoch, any.addresses(), any.role())), List.of()));
+    put(new Member(any.id(), epoch, any.addresses(), any.role(), any.presence()));
   }
 
   /** Stamps the group with the next epoch. */

@@ -144,6 +144,7 @@ final class Reign {
         if (mayChange()) {
           foreman.giveUpOnTheDead(context);
           planner.plan(context);
+          Absences.review(register, roll, settings, context);
           register.flush(context);
         }
         context.setTimer(Reminder.TICK, settings.tick());

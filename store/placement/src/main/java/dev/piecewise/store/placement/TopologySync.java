@@ -100,6 +100,11 @@ final class TopologySync {
     return !foundingConfirmed && 2 * nodes.stream().filter(done::contains).count() < nodes.size();
   }
 
+  /** Otherwise the directory's nodes speak for them: see {@link Absences}. */
+  private boolean needsTheAbsent(Chart chart) {
+    return mayBeForeign(chart) || isASoleMember(chart);
+  }
+
   private boolean isASoleMember(Chart chart) {
     return chart.groups().stream()
         .anyMatch(group -> chart.remaining(group.members()).equals(List.of(self)));
@@ -110,6 +115,7 @@ final class TopologySync {
             chart.members().stream(), seed.members().stream().skip(chart.members().size()))
         .filter(node -> node.role() != Member.Role.COORDINATOR_ONLY || mayBeForeign(chart))
         .filter(node -> node.role() != Member.Role.REMOVED)
+        .filter(node -> node.presence() != Member.Presence.ABSENT || needsTheAbsent(chart))
         .map(Member::id)
         .filter(node -> !done.contains(node))
         .toList();

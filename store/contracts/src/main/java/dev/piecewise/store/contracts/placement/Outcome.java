@@ -37,6 +37,8 @@ public sealed interface Outcome {
     TOO_FEW_NODES,
     /** The node has not been drained, or its drain has not ended. */
     NOT_DRAINED,
-    NODE_REMOVED
+    NODE_REMOVED,
+    /** A node that has been absent may hold shards again, but not the directory. */
+    WAS_ABSENT
   }
 }

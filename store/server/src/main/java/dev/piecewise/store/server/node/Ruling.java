@@ -61,6 +61,8 @@ public record Ruling(State result, String reason, Integer child, Integer at, Int
           case NODE_DRAINED -> "node " + subject + " is drained: undo that with drain --undo";
           case NOT_DRAINED -> "node " + subject + " may still hold replicas: drain it first";
           case NODE_REMOVED -> "node " + subject + " has been removed";
+          case WAS_ABSENT ->
+              "node " + subject + " was once given up for dead, so it cannot hold the directory";
           case NODE_DOWN -> "node " + subject + " is down";
           case SHARD_DOWN -> "most replicas of shard " + subject + " are down";
           case TOO_FEW_NODES -> "that needs " + subject + " nodes that are up and not drained";

@@ -1,0 +1,131 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.placement.checks.Sites;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+
+/** The directory's leader on node 0, second by second, among hosts and shards that obey at once. */
+final class DrivenDirectory {
+  static final int REPAIR_SECONDS = 10;
+
+  private record Sent(Ref<?> to, Object message) {}
+
+  final Set<Integer> dead = new HashSet<>();
+
+  /** Nodes that still report, but hear of no later chart than the one with this epoch. */
+  final Map<Integer, Long> stuckAt = new HashMap<>();
+
+  private final Queue<Sent> sent = new ArrayDeque<>();
+  private final Map<Long, Outcome> outcomes = new HashMap<>();
+  private final Context context = context();
+  private final Register register;
+  private final Reign reign;
+  private long requests;
+
+  /** The directory is on nodes 0, 1 and 2. Nothing is balanced. */
+  DrivenDirectory(int nodes, List<List<Integer>> shards) {
+    var settings = PlacementSettings.production(REPAIR_SECONDS, Optional.empty());
+    Chart founding = Sites.of(nodes, List.of(0, 1, 2), shards).founding();
+    register = new Register(1, founding, List.of(), settings);
+    reign = new Reign(register, settings);
+    pass(1);
+  }
+
+  Chart chart() {
+    return register.committed();
+  }
+
+  List<Integer> hostsOf(int group) {
+    return chart().group(group).orElseThrow().hosts();
+  }
+
+  /** Returns the request's id. */
+  long ask(Change change) {
+    reign.take(new Placement.Ask(++requests, change, Placement.CLIENT.at(0)), context);
+    pass(1);
+    return requests;
+  }
+
+  /** Null while the request is open. */
+  Outcome outcomeOf(long request) {
+    return outcomes.get(request);
+  }
+
+  void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      reign.remind(Reign.Reminder.TICK, context);
+      deliver();
+      for (var member : chart().members()) {
+        if (!dead.contains(member.id())) {
+          long epoch = stuckAt.getOrDefault(member.id(), chart().epoch());
+          reign.hear(
+              new Post.Report(member.id(), member.addresses(), epoch, epoch, Optional.empty()),
+              context);
+        }
+      }
+      reign.remind(Reign.Reminder.RESEND, context);
+      deliver();
+    }
+  }
+
+  private void deliver() {
+    for (Sent next = sent.poll(); next != null; next = sent.poll()) {
+      switch (next.message()) {
+        case Table.Write _ -> reign.written(context);
+        case Table.ChangeMembers change -> reign.moved(change.epoch(), context);
+        case Post.Relay(_, var answer) -> outcomes.put(answer.id(), answer.outcome());
+        case Resharding.Order order -> obey(order, next.to());
+        default -> {}
+      }
+    }
+  }
+
+  private void obey(Resharding.Order order, Ref<?> replica) {
+    Group shard = chart().group(Group.idOf(replica.name())).orElseThrow();
+    int leader = shard.members().stream().filter(it -> !dead.contains(it)).findFirst().orElse(-1);
+    if (replica.node() != leader) {
+      return;
+    }
+    switch (order) {
+      case Resharding.Move move ->
+          reign.hear(new Resharding.Moved(shard.id(), move.epoch()), context);
+      case Resharding.Weigh _ ->
+          reign.hear(new Resharding.Weight(shard.id(), leader, Optional.empty(), 0, 0), context);
+      default -> {}
+    }
+  }
+
+  private Context context() {
+    return (Context)
+        Proxy.newProxyInstance(
+            Context.class.getClassLoader(),
+            new Class<?>[] {Context.class},
+            (_, call, arguments) ->
+                switch (call.getName()) {
+                  case "self" ->
+                      arguments == null
+                          ? Post.directoryAt(0)
+                          : Post.directoryAt(0).as((Interface<?>) arguments[0]);
+                  case "send" -> sent.add(new Sent((Ref<?>) arguments[0], arguments[1]));
+                  case "setTimer", "mark" -> null;
+                  default -> throw new UnsupportedOperationException(call.getName());
+                });
+  }
+}
