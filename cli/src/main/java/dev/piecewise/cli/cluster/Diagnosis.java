@@ -11,6 +11,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.RESTARTED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
+import dev.piecewise.store.server.node.Atlas;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -88,6 +89,14 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
             .formatted(reason, name(silent), one ? "is" : "are"),
         "Start %s, or if %s lost for good, run `recover --lost %s --accept-data-loss`."
             .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
+  }
+
+  /** The same, as the diagnosis of the shard that is being split. */
+  Diagnosis ofChild(Atlas.Child child) {
+    String lead =
+        "Its slots from %d up may have been handed to shard %d, on %s, which has no quorum. "
+            .formatted(child.first(), child.id(), name(child.replicas()));
+    return new Diagnosis(causes, lead + reason, cure);
   }
 
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */

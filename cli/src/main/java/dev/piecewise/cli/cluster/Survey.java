@@ -190,9 +190,7 @@ public record Survey(
     Verdict ofDirectory = judge(atlas.directory(), true, directory);
     return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
-        atlas.shards().stream()
-            .map(shard -> shard(shard, byShard.getOrDefault(shard.id(), Map.of())))
-            .toList(),
+        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
@@ -254,8 +252,14 @@ public record Survey(
         .max(Comparator.comparing(node -> byNode.get(node).term()));
   }
 
-  private Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
+  private Status.Shard shard(Atlas.Shard shard, Map<Integer, Map<Integer, Replica>> byShard) {
+    Map<Integer, Replica> byNode = byShard.getOrDefault(shard.id(), Map.of());
     Verdict verdict = judge(shard.replicas(), shard.moving(), byNode);
+    for (Atlas.Child child : atlas.children()) {
+      if (child.parent() == shard.id() && verdict.health() != Health.UNAVAILABLE) {
+        verdict = outageOf(child, byShard.getOrDefault(child.id(), Map.of())).orElse(verdict);
+      }
+    }
     // Its former nodes may go back to old disks only once the new ones know that the move is over.
     boolean ending =
         verdict.health() == Health.HEALTHY
@@ -273,6 +277,18 @@ public record Survey(
 
   /** The diagnosis is null if the group is healthy. */
   private record Verdict(Health health, Diagnosis diagnosis) {}
+
+  /** No replica of a child serves before it has its slots, so only its quorum can be judged. */
+  private Optional<Verdict> outageOf(Atlas.Child child, Map<Integer, Replica> byNode) {
+    Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
+    child.replicas().forEach(id -> conditions.put(id, conditionOn(id, byNode, Optional.empty())));
+    long counting = conditions.values().stream().filter(it -> it.countsTowardsQuorum()).count();
+    long voters = child.replicas().stream().filter(id -> !config.node(id).removed()).count();
+    return 2 * counting > voters
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
+  }
 
   private Verdict judge(List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
     Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);

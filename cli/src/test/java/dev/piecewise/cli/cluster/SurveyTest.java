@@ -8,6 +8,7 @@ import dev.piecewise.store.server.node.Atlas;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.NodeReport.Replica.State;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -15,6 +16,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +61,65 @@ class SurveyTest {
           .extracting(Status.Shard::state)
           .containsExactly(Status.Health.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void aChildWithoutAQuorumShowsInItsParent() {
+    var child = new Atlas.Child(1, 0, 8192, List.of(0, 1, 3));
+    Status.Shard parent =
+        survey(
+                List.of(child),
+                report(0, replica(0, true, State.CAUGHT_UP), replica(1, false, State.CAUGHT_UP)),
+                report(1, replica(0, false, State.CAUGHT_UP), replica(1, false, State.RESTARTED)),
+                report(2, replica(0, false, State.CAUGHT_UP)))
+            .status()
+            .ownerOf(8192);
+    assertThat(parent.state()).isEqualTo(Status.Health.UNAVAILABLE);
+    assertThat(parent.diagnosis().reason()).contains("from 8192 up", "shard 1");
+    assertThat(parent.diagnosis().cure()).startsWith("Start node 3");
+  }
+
+  /** Of four nodes, with one shard on the first three. */
+  private static Survey survey(List<Atlas.Child> children, NodeReport... reports) {
+    var config =
+        new ClusterConfig(
+            "books", 1, IntStream.range(0, 4).mapToObj(SurveyTest::member).toList(), null);
+    var shard = new Atlas.Shard(0, 0, 16383, List.of(0, 1, 2), !children.isEmpty(), false, 0);
+    var atlas = new Atlas(0, config, List.of(), List.of(0, 1, 2), List.of(shard), children);
+    return new Survey(
+        config,
+        atlas,
+        Stream.of(reports).collect(Collectors.toMap(NodeReport::id, it -> it)),
+        List.of());
+  }
+
+  private static ClusterConfig.Member member(int id) {
+    return new ClusterConfig.Member(
+        new Address("client", 1 + id), new Address("peer", 1 + id), false);
+  }
+
+  private static NodeReport report(int id, NodeReport.Replica... replicas) {
+    return new NodeReport(
+        "",
+        id,
+        1,
+        "",
+        0,
+        0,
+        true,
+        true,
+        false,
+        0,
+        List.of(),
+        List.of(),
+        null,
+        List.of(replicas),
+        null,
+        Map.of());
+  }
+
+  private static NodeReport.Replica replica(int shard, boolean serving, State state) {
+    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, Map.of());
   }
 
   private static void answer(ServerSocket node, Object... replies) {

@@ -60,9 +60,9 @@ final class Foreman {
       case Group.Receiving(int parent, int at) ->
           tell(
               register.committed().group(parent).orElseThrow(),
-              roll.maySurvive(group.members())
-                  ? new Resharding.Split(group.epoch(), at, group.owner(), self)
-                  : new Resharding.CallOff(group.epoch(), self),
+              roll.hasLostANode(group)
+                  ? new Resharding.CallOff(group.epoch(), self)
+                  : new Resharding.Split(group.epoch(), at, group.owner(), self),
               context);
     }
   }

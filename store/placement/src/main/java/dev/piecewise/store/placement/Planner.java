@@ -72,11 +72,17 @@ final class Planner {
         chart.groups().stream()
             .filter(group -> !changing.contains(group.id()) && roll.mayAgree(group.members()))
             .toList();
+    List<Group> waiting =
+        tasks.waitingParents().stream()
+            .map(id -> chart.group(id).orElseThrow())
+            .filter(parent -> roll.mayAgree(parent.members()))
+            .toList();
+    List<Group> repairable = Stream.concat(idle.stream(), waiting.stream()).toList();
     IntPredicate alive = node -> !roll.isDead(node);
     IntPredicate welcome = node -> chart.member(node).orElseThrow().role() == Member.Role.HOLDER;
     return dropRemoved(idle, chart)
         .map(marked("removed member dropped", context))
-        .or(() -> mend(idle, loads, alive).map(marked("repair begun", context)))
+        .or(() -> mend(repairable, loads, alive).map(marked("repair begun", context)))
         .or(() -> mend(idle, loads, welcome).map(marked("drain move begun", context)))
         .or(() -> balance(idle, loads).map(marked("balancing move begun", context)));
   }

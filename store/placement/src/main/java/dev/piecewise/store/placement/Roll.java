@@ -1,8 +1,9 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * What one reign has heard from the hosts. It starts out taking nobody for down, except removed
@@ -67,18 +68,22 @@ final class Roll {
 
   /** Whether enough of these nodes may be running for their group to agree on anything. */
   boolean mayAgree(List<Integer> members) {
-    return isMinority(members, this::isDown);
-  }
-
-  /** Whether enough of them may yet come back for that. */
-  boolean maySurvive(List<Integer> members) {
-    return isMinority(members, this::isDead);
-  }
-
-  /** A member that was declared lost is about to be dropped from its group's log. */
-  private boolean isMinority(List<Integer> members, Predicate<Integer> absent) {
+    // A member that was declared lost is about to be dropped from its group's log.
     List<Integer> voters = register.draft().remaining(members);
-    return 2 * voters.stream().filter(absent).count() < voters.size();
+    return 2 * voters.stream().filter(this::isDown).count() < voters.size();
+  }
+
+  /**
+   * Whether the split that makes this child has a dead node on either side. One is enough to call
+   * it off: the child has no quorum if another has restarted, and the parent needs its repair.
+   */
+  boolean hasLostANode(Group child) {
+    Chart chart = register.draft();
+    Group parent = chart.group(((Group.Birth) child.task().orElseThrow()).parent()).orElseThrow();
+    List<Integer> heirs = chart.remaining(child.members());
+    return heirs.isEmpty()
+        || heirs.stream().anyMatch(this::isDead)
+        || chart.remaining(parent.members()).stream().anyMatch(this::isDead);
   }
 
   private int silenceOf(int node) {

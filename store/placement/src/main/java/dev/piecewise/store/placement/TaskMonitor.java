@@ -20,6 +20,9 @@ final class TaskMonitor {
   /** By a task's epoch, the ticks since its shard last had a leader. Absent for none. */
   private final TreeMap<Long, Integer> silence = new TreeMap<>();
 
+  /** By a split's epoch, the ticks for which its parent has been told to call it off. */
+  private final TreeMap<Long, Integer> calledOff = new TreeMap<>();
+
   TaskMonitor(Register register, Roll roll, PlacementSettings.Patience patience) {
     this.register = register;
     this.roll = roll;
@@ -28,14 +31,38 @@ final class TaskMonitor {
 
   /** The groups of the draft that have a task which is not stalled. */
   List<Group> active() {
-    return tasks().stream().filter(task -> silenceOf(task) <= patienceTicks).toList();
+    return tasks().stream().filter(task -> !isStalled(task)).toList();
+  }
+
+  /**
+   * The shards that gave slots up too early to call their splits off, and wait for the children.
+   */
+  List<Integer> waitingParents() {
+    return tasks().stream()
+        .filter(this::isTooLateToCallOff)
+        .map(this::shardOf)
+        .filter(parent -> parent.task().isEmpty())
+        .map(Group::id)
+        .toList();
+  }
+
+  private boolean isStalled(Group task) {
+    return silenceOf(task) > patienceTicks || isTooLateToCallOff(task);
+  }
+
+  private boolean isTooLateToCallOff(Group task) {
+    return calledOff.getOrDefault(task.epoch(), 0) > patienceTicks;
   }
 
   /** Probes the shard of each task that has lasted a whole tick. Only a leader answers. */
   void tick(Context context) {
     List<Group> tasks = tasks();
     silence.keySet().retainAll(tasks.stream().map(Group::epoch).toList());
+    calledOff.keySet().retainAll(silence.keySet());
     for (Group task : tasks) {
+      if (task.task().orElseThrow() instanceof Group.Receiving && roll.hasLostANode(task)) {
+        calledOff.merge(task.epoch(), 1, (ticks, _) -> Math.min(ticks, patienceTicks) + 1);
+      }
       Group shard = shardOf(task);
       // An answer from a child that is being founded would mean that its founding is over.
       if (silence.containsKey(task.epoch()) && shard.share().isPresent()) {

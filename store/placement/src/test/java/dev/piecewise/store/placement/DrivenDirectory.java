@@ -32,6 +32,12 @@ final class DrivenDirectory {
   /** Nodes that still report, but hear of no later chart than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
 
+  /** Whether parents have handed their slots over. Either way, no split ends by itself. */
+  boolean handedOver;
+
+  /** Whether shards answer the orders to move. */
+  boolean movesEnd = true;
+
   private final Queue<Sent> sent = new ArrayDeque<>();
   private final Map<Long, Outcome> outcomes = new HashMap<>();
   private final Context context = context();
@@ -66,6 +72,10 @@ final class DrivenDirectory {
   /** Null while the request is open. */
   Outcome outcomeOf(long request) {
     return outcomes.get(request);
+  }
+
+  void hear(Resharding.Report report) {
+    reign.hear(report, context);
   }
 
   void pass(int seconds) {
@@ -104,10 +114,12 @@ final class DrivenDirectory {
       return;
     }
     switch (order) {
-      case Resharding.Move move ->
-          reign.hear(new Resharding.Moved(shard.id(), move.epoch()), context);
+      case Resharding.CallOff off when !handedOver ->
+          hear(new Resharding.SplitOff(shard.id(), off.epoch()));
+      case Resharding.Move move when movesEnd ->
+          hear(new Resharding.Moved(shard.id(), move.epoch()));
       case Resharding.Weigh _ ->
-          reign.hear(new Resharding.Weight(shard.id(), leader, Optional.empty(), 0, 0), context);
+          hear(new Resharding.Weight(shard.id(), leader, Optional.empty(), 0, 0));
       default -> {}
     }
   }

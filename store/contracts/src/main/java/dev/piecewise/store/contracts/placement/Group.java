@@ -122,10 +122,16 @@ public record Group(
     return new Group(id, epoch, share, destination(), epoch, pin, Optional.empty());
   }
 
-  /** With these slots, and no task. */
+  /** With these slots. That ends a child's birth, but not a parent's move. */
   public Group owning(Share slots) {
     return new Group(
-        id, epoch, Optional.of(slots), members, membersEpoch, pinned, Optional.empty());
+        id,
+        epoch,
+        Optional.of(slots),
+        members,
+        membersEpoch,
+        pinned,
+        task.filter(it -> it instanceof Moving));
   }
 
   public Group inEpoch(long stamp) {

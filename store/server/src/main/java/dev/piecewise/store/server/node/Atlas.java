@@ -19,7 +19,11 @@ public record Atlas(
     ClusterConfig config,
     List<Integer> drained,
     List<Integer> directory,
-    List<Shard> shards) {
+    List<Shard> shards,
+    List<Child> children) {
+  /** A shard that may have been handed its slots already, though its split has not ended. */
+  public record Child(int id, int parent, int first, List<Integer> replicas) {}
+
   /**
    * One shard.
    *
@@ -57,6 +61,12 @@ public record Atlas(
               group.pinned(),
               group.epoch()));
     }
+    var children = new ArrayList<Child>();
+    for (Group group : chart.groups()) {
+      if (group.task().orElse(null) instanceof Group.Receiving(int parent, int at)) {
+        children.add(new Child(group.id(), parent, at, group.members()));
+      }
+    }
     return new Atlas(
         chart.epoch(),
         config.updatedBy(chart),
@@ -65,7 +75,8 @@ public record Atlas(
             .map(Member::id)
             .toList(),
         chart.group(Group.DIRECTORY).orElseThrow().members(),
-        shards);
+        shards,
+        children);
   }
 
   public int shardOf(int slot) {
