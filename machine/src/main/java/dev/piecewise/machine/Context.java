@@ -104,6 +104,14 @@ public interface Context {
   /** Says how much of a pool this machine holds in all, whether or not there is room for that. */
   default void nowHolds(String pool, long bytes) {}
 
+  /**
+   * Whether a write to this node's disk has been waiting for seconds. The checker never says so, so
+   * use it only to do what a lost message would.
+   */
+  default boolean isDiskHung() {
+    return false;
+  }
+
   /** Notes that a named branch was taken. A check can demand it, and a cluster counts it. */
   void mark(String name);
 

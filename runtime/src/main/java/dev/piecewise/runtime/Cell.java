@@ -234,6 +234,11 @@ final class Cell implements Context {
   }
 
   @Override
+  public boolean isDiskHung() {
+    return services.folder().isHung();
+  }
+
+  @Override
   public void nowHolds(String pool, long bytes) {
     MemoryPool.Share share = shares.get(pool);
     if (share != null) {

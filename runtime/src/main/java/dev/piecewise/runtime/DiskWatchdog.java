@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices a disk that neither finishes writes nor fails them. It makes a small synced write of its
- * own every second, so an idle node notices too. It only reports: the node's machines treat a disk
- * that hangs as one that is slow.
+ * own every second, so an idle node notices too. It only reports, to operators and to any machine
+ * that asks.
  */
 final class DiskWatchdog implements AutoCloseable {
   /** Returns once a write has been synced. It may block for ever. */

@@ -292,7 +292,11 @@ public final class Host implements Machine<Object> {
     }
   }
 
+  /** A node whose disk hangs keeps silent, so that it is replaced as if it were dead. */
   private void report(Context context) {
+    if (context.isDiskHung()) {
+      return;
+    }
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     tell(
         new Post.Report(context.self().node(), setting.addresses(), chart.epoch(), ready, unsure),

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host with no replicas, driven by hand. */
 class HostTest {
@@ -22,9 +24,23 @@ class HostTest {
 
   private final List<Object> addressees = new ArrayList<>();
   private final List<Object> timers = new ArrayList<>();
+  private boolean diskHung;
 
   @Test
   void aHostThatHearsTheDirectoryTellsRemovedNodesToo() {
+    tickOnce();
+    assertThat(addressees).contains(Post.HOST.at(REMOVED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostReportsUnlessItsDiskHangs(boolean hung) {
+    diskHung = hung;
+    tickOnce();
+    assertThat(addressees.contains(Post.directoryAt(0))).isEqualTo(!hung);
+  }
+
+  private void tickOnce() {
     List<Member> members = IntStream.rangeClosed(0, REMOVED).mapToObj(HostTest::member).toList();
     Chart chart = Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0))));
     var host =
@@ -37,8 +53,6 @@ class HostTest {
     addressees.clear();
 
     host.remind(timers.getFirst(), context);
-
-    assertThat(addressees).contains(Post.HOST.at(REMOVED));
   }
 
   private static Member member(int id) {
@@ -58,6 +72,7 @@ class HostTest {
               case "self" -> Post.HOST.at(SELF);
               case "disk" -> empty;
               case "incarnation" -> 1L;
+              case "isDiskHung" -> diskHung;
               case "send" -> addressees.add(arguments[0]);
               case "setTimer" -> timers.add(arguments[0]);
               default -> throw new UnsupportedOperationException(call.getName());
