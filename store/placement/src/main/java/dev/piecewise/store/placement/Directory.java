@@ -49,6 +49,7 @@ public final class Directory implements Machine<Object> {
       case Post.ToDirectory _, Resharding.Report _ when reign == null -> {}
       case Post.Report report -> reign.hear(report, context);
       case Post.Forward(Placement.Ask ask) -> reign.take(ask, context);
+      case Post.Echo echo -> reign.hear(echo);
       case Post.Recalled(Chart chart) -> reign.recall(chart, context);
       case Resharding.Report report -> reign.hear(report, context);
       default -> throw new UnexpectedInput("the directory does not take " + message);

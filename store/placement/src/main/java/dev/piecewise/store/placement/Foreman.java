@@ -19,14 +19,16 @@ import java.util.Optional;
 final class Foreman {
   private final Register register;
   private final Roll roll;
+  private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
   /** The epoch of the move that this reign has asked of the directory's own log. */
   private long ownMove = ShardMap.FOUNDING;
 
-  Foreman(Register register, Roll roll, PlacementSettings settings) {
+  Foreman(Register register, Roll roll, TaskMonitor tasks, PlacementSettings settings) {
     this.register = register;
     this.roll = roll;
+    this.tasks = tasks;
     this.settings = settings;
   }
 
@@ -183,12 +185,14 @@ final class Foreman {
 
   /**
    * A move cannot simply be dropped, since the shard may have made it. It is aimed anew: at the old
-   * members, as far as they live. A founding can, since the parent has not been told.
+   * members, as far as they live. The same goes for a move whose newcomer is out of reach. A
+   * founding can be dropped, since the parent has not been told.
    */
   void giveUpOnTheDead(Context context) {
     replaceLostShards(context);
     for (Group group : register.draft().groups()) {
-      if (group.task().isEmpty() || group.destination().stream().noneMatch(roll::isDead)) {
+      boolean aimedAtTheDead = group.destination().stream().anyMatch(roll::isDead);
+      if (group.task().isEmpty() || !(aimedAtTheDead || tasks.hasAnUnreachedNewcomer(group))) {
         continue;
       }
       switch (group.task().get()) {
@@ -196,6 +200,7 @@ final class Foreman {
         case Group.Moving _ ->
             new Loads(register.draft(), roll::isUp, settings.replicas())
                 .forGroup(group.id())
+                .only(node -> aimedAtTheDead || !tasks.isShunned(node))
                 .mend(group.members(), node -> !roll.isDead(node))
                 .ifPresent(
                     to -> {

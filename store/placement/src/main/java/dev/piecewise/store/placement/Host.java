@@ -166,6 +166,8 @@ public final class Host implements Machine<Object> {
       }
       case Post.ReplaceDirectory _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
+      case Post.Echo echo when echo.route().isEmpty() -> tell(echo, context);
+      case Post.Echo echo -> context.send(Post.HOST.at(echo.route().getFirst()), echo.passedOn());
       case Post.Relay(var client, var answer) -> context.send(client, answer);
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);

@@ -66,7 +66,12 @@ final class Planner {
   }
 
   private Optional<Group> next(Chart chart, Context context) {
-    var loads = new Loads(chart, roll::isUp, settings.replicas());
+    var all = new Loads(chart, roll::isUp, settings.replicas());
+    Loads loads = all.only(node -> !tasks.isShunned(node));
+    List<Integer> arriving = arriving();
+    // A repair does not wait for the emptiest node. It takes a shunned one only if there is no
+    // other.
+    Loads withRoom = loads.only(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
     Set<Integer> changing = chart.changing();
     List<Group> idle =
         chart.groups().stream()
@@ -82,9 +87,19 @@ final class Planner {
     IntPredicate welcome = node -> chart.member(node).orElseThrow().role() == Member.Role.HOLDER;
     return dropRemoved(idle, chart)
         .map(marked("removed member dropped", context))
-        .or(() -> mend(repairable, loads, alive).map(marked("repair begun", context)))
+        .or(() -> mend(repairable, withRoom, alive).map(marked("repair begun", context)))
+        .or(
+            () ->
+                mend(withoutASpare(repairable, loads), all, alive)
+                    .map(marked("repair begun", context)))
         .or(() -> mend(idle, loads, welcome).map(marked("drain move begun", context)))
         .or(() -> balance(idle, loads).map(marked("balancing move begun", context)));
+  }
+
+  private static List<Group> withoutASpare(List<Group> groups, Loads loads) {
+    return groups.stream()
+        .filter(group -> loads.forGroup(group.id()).spareBesides(group.members()).isEmpty())
+        .toList();
   }
 
   private static UnaryOperator<Group> marked(String name, Context context) {
@@ -136,15 +151,16 @@ final class Planner {
   }
 
   private boolean fits(Group move) {
-    List<Integer> arriving =
-        tasks.active().stream()
-            .filter(group -> group.id() != Group.DIRECTORY)
-            .flatMap(Planner::newcomers)
-            .toList();
-    return newcomers(move).allMatch(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
+    List<Integer> arriving = arriving();
+    return move.newcomers().stream()
+        .allMatch(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
   }
 
-  private static Stream<Integer> newcomers(Group move) {
-    return move.destination().stream().filter(node -> !move.members().contains(node));
+  /** Each node, once for each replica that it is being sent. */
+  private List<Integer> arriving() {
+    return tasks.active().stream()
+        .filter(group -> group.id() != Group.DIRECTORY)
+        .flatMap(group -> group.newcomers().stream())
+        .toList();
   }
 }

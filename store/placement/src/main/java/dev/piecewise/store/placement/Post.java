@@ -82,5 +82,19 @@ public final class Post {
     }
   }
 
+  /**
+   * Shows that a shard's leader and a newcomer of its move reach each other. Each host passes it to
+   * the first of the rest of its route, and the last returns it to the directory.
+   */
+  public record Echo(long move, int newcomer, List<Integer> route) implements ToHost, ToDirectory {
+    public Echo {
+      route = List.copyOf(route);
+    }
+
+    Echo passedOn() {
+      return new Echo(move, newcomer, route.subList(1, route.size()));
+    }
+  }
+
   public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
 }

@@ -43,7 +43,7 @@ final class Reign {
     roll = new Roll(register, settings.patience());
     tasks = new TaskMonitor(register, roll, settings.patience());
     clerk = new Clerk(register, roll, tasks, settings);
-    foreman = new Foreman(register, roll, settings);
+    foreman = new Foreman(register, roll, tasks, settings);
     planner = new Planner(register, roll, tasks, settings);
   }
 
@@ -82,9 +82,13 @@ final class Reign {
     }
   }
 
+  void hear(Post.Echo echo) {
+    tasks.hear(echo);
+  }
+
   void hear(Resharding.Report report, Context context) {
     if (report instanceof Resharding.Weight answer) {
-      tasks.hear(answer);
+      tasks.hear(answer, context);
     }
     if (abreast && foreman.hear(report, context)) {
       planner.plan(context);

@@ -11,11 +11,17 @@ import java.util.TreeMap;
  * kind counts towards the limits on concurrent tasks. A stalled task copies nothing, and it cannot
  * be dropped, since the shard may have begun it. If it counted, a few would block all other
  * repairs.
+ *
+ * <p>It also finds the newcomers that a shard's leader cannot reach, although the directory can.
  */
 final class TaskMonitor {
+  /** For this many repair times, a node that a leader could not reach is a last resort. */
+  private static final int SHUNNED_FOR = 10;
+
   private final Register register;
   private final Roll roll;
   private final int patienceTicks;
+  private final int repairTicks;
 
   /** By a task's epoch, the ticks since its shard last had a leader. Absent for none. */
   private final TreeMap<Long, Integer> silence = new TreeMap<>();
@@ -23,10 +29,17 @@ final class TaskMonitor {
   /** By a split's epoch, the ticks for which its parent has been told to call it off. */
   private final TreeMap<Long, Integer> calledOff = new TreeMap<>();
 
+  /** By a move's epoch and then by newcomer, the echoes that were sent since one came back. */
+  private final TreeMap<Long, TreeMap<Integer, Integer>> unechoed = new TreeMap<>();
+
+  /** By node, the ticks for which it is still shunned. */
+  private final TreeMap<Integer, Long> shunned = new TreeMap<>();
+
   TaskMonitor(Register register, Roll roll, PlacementSettings.Patience patience) {
     this.register = register;
     this.roll = roll;
     patienceTicks = patience.down();
+    repairTicks = patience.dead();
   }
 
   /** The groups of the draft that have a task which is not stalled. */
@@ -46,6 +59,16 @@ final class TaskMonitor {
         .toList();
   }
 
+  /** Whether the leader of this move's shard has not reached a newcomer for the repair time. */
+  boolean hasAnUnreachedNewcomer(Group move) {
+    return unechoed.containsKey(move.epoch())
+        && unechoed.get(move.epoch()).values().stream().anyMatch(count -> count > repairTicks);
+  }
+
+  boolean isShunned(int node) {
+    return shunned.containsKey(node);
+  }
+
   private boolean isStalled(Group task) {
     return silenceOf(task) > patienceTicks || isTooLateToCallOff(task);
   }
@@ -59,6 +82,9 @@ final class TaskMonitor {
     List<Group> tasks = tasks();
     silence.keySet().retainAll(tasks.stream().map(Group::epoch).toList());
     calledOff.keySet().retainAll(silence.keySet());
+    unechoed.keySet().retainAll(silence.keySet());
+    shunned.replaceAll((_, ticks) -> ticks - 1);
+    shunned.values().removeIf(ticks -> ticks <= 0);
     for (Group task : tasks) {
       if (task.task().orElseThrow() instanceof Group.Receiving && roll.hasLostANode(task)) {
         calledOff.merge(task.epoch(), 1, (ticks, _) -> Math.min(ticks, patienceTicks) + 1);
@@ -74,13 +100,29 @@ final class TaskMonitor {
   }
 
   /** A leader whose followers' disks hang still answers, so their nodes must seem well too. */
-  void hear(Resharding.Weight answer) {
+  void hear(Resharding.Weight answer, Context context) {
     for (Group task : tasks()) {
       Group shard = shardOf(task);
       if (shard.id() == answer.shard() && roll.mayAgree(shard.members())) {
         silence.replace(task.epoch(), 0);
+        task.newcomers().forEach(node -> probe(task.epoch(), answer.leader(), node, context));
       }
     }
+  }
+
+  void hear(Post.Echo echo) {
+    if (unechoed.containsKey(echo.move())) {
+      unechoed.get(echo.move()).remove(echo.newcomer());
+    }
+  }
+
+  private void probe(long move, int leader, int newcomer, Context context) {
+    var counts = unechoed.computeIfAbsent(move, _ -> new TreeMap<>());
+    if (counts.merge(newcomer, 1, (count, _) -> Math.min(count, repairTicks) + 1) > repairTicks
+        && roll.isUp(newcomer)) {
+      shunned.put(newcomer, (long) SHUNNED_FOR * repairTicks);
+    }
+    context.send(Post.HOST.at(leader), new Post.Echo(move, newcomer, List.of(newcomer, leader)));
   }
 
   private List<Group> tasks() {

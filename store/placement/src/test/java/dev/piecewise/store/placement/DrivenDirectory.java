@@ -13,6 +13,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.checks.Sites;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,9 @@ final class DrivenDirectory {
 
   /** Nodes that still report, but hear of no later chart than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
+
+  /** Nodes that only the directory reaches. */
+  final Set<Integer> cutOff = new HashSet<>();
 
   /** Whether parents have handed their slots over. Either way, no split ends by itself. */
   boolean handedOver;
@@ -101,6 +105,7 @@ final class DrivenDirectory {
         case Table.Write _ -> reign.written(context);
         case Table.ChangeMembers change -> reign.moved(change.epoch(), context);
         case Post.Relay(_, var answer) -> outcomes.put(answer.id(), answer.outcome());
+        case Post.Echo echo when !cutOff.contains(echo.newcomer()) -> reign.hear(echo);
         case Resharding.Order order -> obey(order, next.to());
         default -> {}
       }
@@ -116,7 +121,7 @@ final class DrivenDirectory {
     switch (order) {
       case Resharding.CallOff off when !handedOver ->
           hear(new Resharding.SplitOff(shard.id(), off.epoch()));
-      case Resharding.Move move when movesEnd ->
+      case Resharding.Move move when movesEnd && Collections.disjoint(move.members(), cutOff) ->
           hear(new Resharding.Moved(shard.id(), move.epoch()));
       case Resharding.Weigh _ ->
           hear(new Resharding.Weight(shard.id(), leader, Optional.empty(), 0, 0));

@@ -97,6 +97,11 @@ public record Group(
     return task.orElse(null) instanceof Moving moving ? moving.to() : members;
   }
 
+  /** The nodes that its move is bringing in. */
+  public List<Integer> newcomers() {
+    return destination().stream().filter(node -> !members.contains(node)).toList();
+  }
+
   public ShardMap.Owner owner() {
     return new ShardMap.Owner(id, hosts(), epoch);
   }
