@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
 
 /**
  * What every node of a cluster is told. The name, the first number of shards and which nodes first
- * held them are fixed at the founding, whatever placement has done since. Addresses and tuning may
- * change between starts, and a node learns of those that have joined even if they are not listed.
+ * held them or only coordinated are fixed at the founding, whatever placement has done since.
+ * Addresses and tuning may change between starts, and a node learns of those that have joined even
+ * if they are not listed.
  *
  * @param nodes a node's id is its place in this list
  * @param founding null in the description from which a cluster is founded. A node then learns it
@@ -138,7 +139,11 @@ public record ClusterConfig(
   }
 
   public Chart foundingChart() {
-    return chartOf((int) nodes.stream().filter(node -> !node.joined()).count());
+    return chartOf(foundingNodes());
+  }
+
+  private int foundingNodes() {
+    return (int) nodes.stream().filter(node -> !node.joined()).count();
   }
 
   /** The founding chart, with this many of the nodes. */
@@ -233,7 +238,8 @@ public record ClusterConfig(
 
   /** The part of the identity that two foundings from one description share. */
   String layout() {
-    return "%s/%d-shards/%08x".formatted(name, shards, founders().hashCode());
+    // The founding chart also lists the nodes that only coordinate.
+    return "%s/%d-shards/%08x".formatted(name, shards, Objects.hash(founders(), foundingNodes()));
   }
 
   static void require(boolean holds, String complaint) {

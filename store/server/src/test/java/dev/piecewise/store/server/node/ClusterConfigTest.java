@@ -68,6 +68,14 @@ class ClusterConfigTest {
   }
 
   @Test
+  void theIdentityCoversFoundersThatOnlyCoordinateButNotThoseThatJoined() {
+    String last = "\"b:7900\"}";
+    String more = last + ", {\"client\": \"c:1\", \"peer\": \"c:2\", \"coordinator_only\": true";
+    assertThat(identityWith(last, more + "}")).isNotEqualTo(identityWith("", ""));
+    assertThat(identityWith(last, more + ", \"joined\": true}")).isEqualTo(identityWith("", ""));
+  }
+
+  @Test
   void mistakesInAFileAreNamed() {
     assertThatThrownBy(() -> identityWith("b:7900", "b")).hasMessage("'b' is not HOST:PORT");
     assertThatThrownBy(() -> identityWith("b:7900", "a:7900")).hasMessageContaining("of its own");
