@@ -4,6 +4,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.COPYING;
 import static dev.piecewise.cli.cluster.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DOWN;
+import static dev.piecewise.cli.cluster.ReplicaCondition.FENCED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
@@ -91,6 +92,14 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
             .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
   }
 
+  /** While the directory is out, the nodes that answer may all have an old topology, or none. */
+  Diagnosis withUnconfirmedTopology() {
+    String caution =
+        " Before any `recover`, start every node that still has its disk, even one that is not"
+            + " listed here: the data may have moved to nodes that these do not know of.";
+    return cure.contains("`recover") ? new Diagnosis(causes, reason, cure + caution) : this;
+  }
+
   /** The same, as the diagnosis of the shard that is being split. */
   Diagnosis ofChild(Atlas.Child child) {
     String lead =
@@ -113,8 +122,13 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     if (causes.containsKey(DISK_HUNG)) {
       steps.add("get the disk working on " + name(causes.get(DISK_HUNG)));
     }
+    if (causes.containsKey(FENCED)) {
+      steps.add(
+          "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
+    }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    if (2 * among(causes, NO_LOG).size() > voters) {
+    boolean logsLost = 2 * among(causes, NO_LOG).size() > voters;
+    if (logsLost) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
     // Restarted members need every one of their fellows, so one that lacks writes may stop them.
@@ -131,7 +145,8 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     List<Integer> lost = among(causes, DOWN, DISK_HUNG);
     String safeWay = capitalized(String.join(" and ", steps));
     if (lost.isEmpty()) {
-      return safeWay + ", or if there is none, run `recover --accept-data-loss`.";
+      return safeWay
+          + (logsLost ? ", or if there is none, run `recover --accept-data-loss`." : ".");
     } else if (lost.size() == voters) {
       return safeWay + ". No other node has its data.";
     }

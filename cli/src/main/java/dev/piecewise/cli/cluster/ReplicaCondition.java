@@ -3,7 +3,10 @@ package dev.piecewise.cli.cluster;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.node.NodeReport.Replica;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** What is wrong with one member of a group, if anything. The gravest come first. */
@@ -32,8 +35,10 @@ public enum ReplicaCondition {
     this.phrase = phrase;
   }
 
-  /** Judges the replica on a node that has answered, beside that of the group's leader. */
-  static ReplicaCondition of(NodeReport node, Optional<Replica> copy, Optional<Replica> leader) {
+  /** Judges the replica on a node that has answered, beside its fellows and their leader. */
+  static ReplicaCondition of(
+      NodeReport node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
+    Optional<Replica> copy = Optional.ofNullable(byNode.get(node.id()));
     if (node.diskHung()) {
       return DISK_HUNG;
     } else if (copy.isEmpty()) {
@@ -44,10 +49,13 @@ public enum ReplicaCondition {
       case OLD_LOG -> OLD_LOG;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;
-      case CAUGHT_UP ->
-          leader
-              .map(it -> copy.get().isFencedBy(it, node.id()) ? FENCED : beside(it, copy.get()))
-              .orElse(WELL);
+      case CAUGHT_UP -> {
+        // Without a leader, any fellow that knows of a later process refuses this one's votes.
+        Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();
+        yield judges.stream().anyMatch(it -> copy.get().isFencedBy(it, node.id()))
+            ? FENCED
+            : leader.map(it -> beside(it, copy.get())).orElse(WELL);
+      }
     };
   }
 

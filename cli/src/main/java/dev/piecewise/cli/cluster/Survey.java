@@ -194,7 +194,9 @@ public record Survey(
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
-        ofDirectory.diagnosis(),
+        ofDirectory.health() == Health.UNAVAILABLE
+            ? ofDirectory.diagnosis().withUnconfirmedTopology()
+            : ofDirectory.diagnosis(),
         inDoubt,
         orphaned);
   }
@@ -332,6 +334,8 @@ public record Survey(
     return nodes.stream()
         .filter(reports::containsKey)
         .flatMap(node -> reports.get(node).awaited().stream())
+        // A node without a topology goes by its description, which may list removed nodes.
+        .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
         .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
         .distinct()
         .sorted()
@@ -346,7 +350,7 @@ public record Survey(
       return ReplicaCondition.UNREACHED;
     }
     return reports.containsKey(node)
-        ? ReplicaCondition.of(reports.get(node), Optional.ofNullable(byNode.get(node)), leader)
+        ? ReplicaCondition.of(reports.get(node), byNode, leader)
         : ReplicaCondition.DOWN;
   }
 }

@@ -79,6 +79,55 @@ class SurveyTest {
     assertThat(parent.diagnosis().cure()).startsWith("Start node 3");
   }
 
+  @Test
+  void aFencedProcessIsNamedThoughThereIsNoLeader() {
+    var knowing =
+        new NodeReport.Replica(0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, Map.of(0, 8L));
+    Status status =
+        survey(
+                List.of(),
+                report(0, replica(0, false, State.CAUGHT_UP)),
+                report(1, replica(0, false, State.RESTARTED)),
+                report(2, knowing))
+            .status();
+    assertThat(status.ownerOf(0).diagnosis().cure())
+        .startsWith("Restart node 0")
+        .doesNotContain("recover");
+  }
+
+  @Test
+  void nobodyIsToldToRecoverTheDirectoryBeforeStartingUnlistedNodes() {
+    assertThat(survey(List.of(), report(0)).status().directoryDiagnosis().cure())
+        .contains("Before any `recover`, start every node");
+  }
+
+  @Test
+  void removedNodesThatAnErasedOneAwaitsAreNotToBeStarted() {
+    var erased =
+        new NodeReport(
+            "",
+            0,
+            1,
+            "",
+            0,
+            0,
+            true,
+            false,
+            false,
+            -1,
+            List.of(2, 3),
+            List.of(),
+            null,
+            List.of(),
+            null,
+            Map.of());
+    Survey all = survey(List.of(), erased);
+    var nodes = List.of(member(0), member(1), member(2).asRemoved(), member(3).asRemoved());
+    Status status =
+        new Survey(all.config().withNodes(nodes), all.atlas(), all.reports(), List.of()).status();
+    assertThat(status.ownerOf(0).diagnosis().cure()).startsWith("Start node 1,");
+  }
+
   /** Of four nodes, with one shard on the first three. */
   private static Survey survey(List<Atlas.Child> children, NodeReport... reports) {
     var config =

@@ -83,9 +83,9 @@ public record NodeReport(
       return state == State.CAUGHT_UP;
     }
 
-    /** Whether its leader has registered another process for its node, and it has yet to hear. */
-    public boolean isFencedBy(Replica leader, int node) {
-      return epochs.getOrDefault(node, 0L) < leader.epochs.getOrDefault(node, 0L);
+    /** Whether a fellow has registered another process for its node, and it has yet to hear. */
+    public boolean isFencedBy(Replica fellow, int node) {
+      return epochs.getOrDefault(node, 0L) < fellow.epochs.getOrDefault(node, 0L);
     }
   }
 }
