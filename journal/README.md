@@ -68,12 +68,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B40 | [While one shard was out, reads filled the disks of the healthy nodes](bug-40-votes-fill-disks.md) | Partly fixed |
 | B41 | [Small requests on large values ran a node out of heap](bug-41-node-memory.md) | Fixed |
 | B42 | [200 writers of large values ran a node out of heap](bug-42-large-writers.md) | Fixed |
-| B43 | [After a restart of all nodes, one that lagged runs out of heap](bug-43-laggard-runs-out-of-heap.md) | Open |
+| B43 | [After a restart of all nodes, one that lagged ran out of heap](bug-43-laggard-runs-out-of-heap.md) | Fixed |
 | B44 | [A client that was being shed could never be answered again](bug-44-shed-client-is-never-answered.md) | Fixed |
 | B45 | [A restart after `recover` stopped everything](bug-45-restart-after-recover.md) | Fixed |
 | B46 | [`recover` waited for ever if tables were lost](bug-46-recover-with-lost-tables.md) | Fixed |
 | B47 | [A copy onto a slow disk started again for ever](bug-47-copy-onto-a-slow-disk.md) | Fixed |
-| B48 | [A busy shard's lost replica is never repaired](bug-48-busy-shard-is-never-repaired.md) | Open |
+| B48 | [A busy shard's lost replica was never repaired](bug-48-busy-shard-is-never-repaired.md) | Fixed |
 | B49 | [Keys with one hash made `SCAN` stop a leader, and `FLUSHALL` kill nodes](bug-49-keys-with-one-cursor.md) | Fixed |
 | B50 | [A client that half-closed was read past every limit](bug-50-half-close.md) | Fixed |
 | B51 | [24 clients in `MULTI` ran a node out of heap](bug-51-multi-queue.md) | Fixed |

@@ -1,16 +1,24 @@
-# B43. After a restart of all nodes, one that lagged runs out of heap
+# B43. After a restart of all nodes, one that lagged ran out of heap
 
-**State: open.** An independent review found it at faa236d.
-
-**How it shows.** One node is down while large values are written, and then all nodes restart. The laggard dies with `OutOfMemoryError`, and its shards stay
+**How it showed.** One node was down while large values were written, and then all nodes restarted. The laggard died with `OutOfMemoryError`, and its shards stayed
 `unavailable`, since they need all three. It took 480 MiB of writes with a heap of 512 MiB, and 2,000 MiB with the standard heap. The log's files were twice as large as
-the manual allows.
+the manual allows. An independent review found it.
 
-**Cause.** A restarted leader can commit nothing until the laggard holds its whole log, and until then the laggard keeps every entry on its heap, because `StoredLog`
-releases only committed ones. The log is so long because `EntrySizes` estimates it from an average that starts at 64 bytes with each leader, and moves slowly. The budgets
-are also divided by the number of replicas at the founding, so they grow with splits.
+**Causes and fixes.**
 
-**The test.** `known-issues/run B43` runs [restart-with-a-laggard.py](../known-issues/scripts/restart-with-a-laggard.py), which is expected to fail.
+- *The laggard's heap.* A restarted leader can commit nothing until the laggard holds its whole log, and `StoredLog` released only committed entries from memory. A replica that does not
+  lead now keeps only its share of the replay budget there, and reads the rest from disk. A leader's uncommitted entries are those of its participant, which has a budget of its own.
+- *The log's size* was estimated from an average that started at 64 bytes with each leader. `EntrySizes` now adds up the sizes in spans of 64 KiB, and stores each span in the write that
+  fills it, so a restart and a new leader know them. Reading the whole log at each start would have needed no rows, but would take seconds. A replica also waited for 64 commands before it forgot any, which
+  could be 512 MiB. Now 256 KiB are enough as well.
+- *The budgets* for kept log, replay, unsaved commands and chunks were divided by the replicas at the founding. They are now pools of `MemoryBudget`, and `Context.evenShareOf` divides a pool by the machines that
+  draw on it at the moment.
+- *Each replica could exceed its share of replay by one command,* so 256 replicas could hold 2 GiB. A large command's size is now known before it is read, and it waits in the log until the node's pool has room.
 
-**The fix left to try.** Bound the recent entries in bytes, since `entryAt` already falls back to the disk. With a trial bound of 2 MiB the script passed, but the test
-suite was not run on that. Count the bytes that are kept in place of the average, and divide the budgets by the current replicas.
+**Tests.** `LogBudgetTest` drives three replicas by hand, and has a test for each of the four. Each failed when its part of the fix was taken out. `MemoryPoolTest` shows that a share follows the number of machines.
+The script that showed the bug passes.
+
+**Changed tests.** `PacingTest` gives its replica the same share of 2 MiB through its context, since `TableSettings.sharing` is gone. The 512 MiB that it divides are now in `MemoryBudget`, where no test pins them.
+
+**Cost.** One small row in the log for each 64 KiB of commands. A follower reads an entry back from disk if more than its share, which is from 64 KiB to 1 MiB, came before the commit did. The effect on speed was not
+measured. A log from before this change has no spans, so its old entries count as small ones until they are forgotten.

@@ -18,8 +18,8 @@ did the same. We reproduced it in two ways, with the standard heap of 2 GiB. Eac
 | **A share of the node's budget for each replica** | Chosen. It needs no new message |
 
 The table now also sends `Taken` after every 64 KiB of commands. A replica stops handing commands over once the unacknowledged ones reach its share of a 32nd of the heap,
-which is kept between 64 KiB and 1 MiB. Two limits remain. Each replica can exceed its share by one command, because a command's size is unknown until it is read. And shares are
-computed from the number of shards at the founding, so after many splits only the cap of 1 MiB for each replica holds.
+which is kept between 64 KiB and 1 MiB. Two limits remained, and [were removed later](bug-43-laggard-runs-out-of-heap.md). Each replica could exceed its share by one command, because a command's size was unknown until it was read. And shares were
+computed from the number of shards at the founding, so after many splits only the cap of 1 MiB for each replica held.
 
 ## Unsaved commands
 

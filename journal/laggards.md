@@ -13,7 +13,7 @@ killed, and four rounds of 100,000 writes of 4,000 bytes:
 | A limit for each replica (before ccfcc25) | 804 | 1,594 | 2,356 | 3,129 | 12 s, by 32 copies |
 | A share of the node's | 773 | 483 | 659 | 478 | 9 s, by 32 copies |
 
-The share is worked out from the shards at the founding, so it is too generous after many splits. A copy that takes longer than its share lasts starts again, and if that is true
+The share has since come to [follow splits](bug-43-laggard-runs-out-of-heap.md), and a busy shard [may borrow](bug-48-busy-shard-is-never-repaired.md). A copy that takes longer than the budget lasts starts again, and if that is true
 of all a node's copies at once, none ends. Letting copies take turns would cure it, and needs a machine for the node that the table's checks would have to include.
 
 ## When a follower counts as dead

@@ -48,8 +48,8 @@ are staggered, and it is handed the lead back after it has kept up for ten heart
 ## Forgetting
 
 A fixed tail of entries is either too short for a follower that restarts or too long for 768 healthy replicas. The leader tells
-followers what nobody needs, and waits for a laggard up to about 64 MiB if it is silent and 1 GiB if it answers. Those sizes are
-estimated from a running average of the entries.
+followers what nobody needs, and waits for a laggard up to about 64 MiB if it is silent and 1 GiB if it answers. Those sizes were
+estimated from a running average of the entries, until [that proved far off](bug-43-laggard-runs-out-of-heap.md).
 
 ## Known weaknesses
 

@@ -104,6 +104,14 @@ public interface Context {
   /** Says how much of a pool this machine holds in all, whether or not there is room for that. */
   default void nowHolds(String pool, long bytes) {}
 
+  /**
+   * A pool's size, divided by the number of the node's machines that now draw on it. The checker
+   * sets no limit, so treat it as you treat a limit of your own.
+   */
+  default long evenShareOf(String pool) {
+    return Long.MAX_VALUE;
+  }
+
   /** Notes that a named branch was taken. A check can demand it, and a cluster counts it. */
   void mark(String name);
 

@@ -121,7 +121,7 @@ final class Cell implements Context {
       machine = null;
       armed.values().forEach(lane::disarm);
       armed.clear();
-      shares.values().forEach(share -> share.nowHolds(0));
+      shares.values().forEach(MemoryPool.Share::close);
       services.directory().remove(this);
     }
   }
@@ -239,6 +239,12 @@ final class Cell implements Context {
     if (share != null) {
       share.nowHolds(bytes);
     }
+  }
+
+  @Override
+  public long evenShareOf(String pool) {
+    MemoryPool.Share share = shares.get(pool);
+    return share == null ? Long.MAX_VALUE : share.evenBytes();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.piecewise.runtime;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,6 +16,7 @@ public final class MemoryPool {
 
   private final long limitBytes;
   private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicInteger shares = new AtomicInteger();
 
   public MemoryPool(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -26,12 +28,22 @@ public final class MemoryPool {
   }
 
   Share newShare() {
+    shares.incrementAndGet();
     return new Share();
   }
 
   /** One machine's part. Used only on its thread. */
   final class Share {
     private long countedBytes;
+
+    long evenBytes() {
+      return limitBytes / shares.get();
+    }
+
+    void close() {
+      nowHolds(0);
+      shares.decrementAndGet();
+    }
 
     boolean tryToReserve(long bytes) {
       if (bytes < SMALL_BYTES) {

@@ -12,6 +12,15 @@ class MemoryPoolTest {
   private final MemoryPool.Share other = pool.newShare();
 
   @Test
+  void anEvenShareFollowsTheNumberOfMachines() {
+    assertThat(one.evenBytes()).isEqualTo(2 * MEBIBYTE);
+    MemoryPool.Share third = pool.newShare();
+    assertThat(one.evenBytes()).isEqualTo(4 * MEBIBYTE / 3);
+    third.close();
+    assertThat(one.evenBytes()).isEqualTo(2 * MEBIBYTE);
+  }
+
+  @Test
   void largeWorkFillsThreeQuartersUntilSomeIsGivenBack() {
     assertThat(one.tryToReserve(2 * MEBIBYTE)).isTrue();
     assertThat(other.tryToReserve(2 * MEBIBYTE)).isFalse();

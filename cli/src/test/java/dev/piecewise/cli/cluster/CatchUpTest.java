@@ -55,8 +55,8 @@ class CatchUpTest {
   }
 
   /**
-   * Each of 64 replicas keeps 8 MiB for a dead follower, and 32 MiB for a slow one. The follower
-   * misses an amount between the two. The first writes show the leader how large the entries are.
+   * Each of 64 replicas keeps 8 MiB for a dead follower, and at least 32 MiB for a slow one. The
+   * follower misses an amount between the two.
    */
   @Test
   void aShortPauseCostsAFollowerNoSnapshot() throws Exception {

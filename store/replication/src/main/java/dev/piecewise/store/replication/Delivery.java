@@ -14,8 +14,12 @@ import java.util.List;
 final class Delivery {
   private record Delivered(long position, int sizeBytes) {}
 
+  /** Commands of this size are worth forgetting, however few they are. */
+  private static final int STEP_BYTES = 256 << 10;
+
   private final ReplicationSettings settings;
   private final StoredLog log;
+  private final LogBudget budget;
 
   /** False at the start and during a fetch, when the client must be told nothing. */
   private boolean open;
@@ -37,6 +41,11 @@ final class Delivery {
   Delivery(ReplicationSettings settings, StoredLog log) {
     this.settings = settings;
     this.log = log;
+    budget = new LogBudget(settings, log);
+  }
+
+  LogBudget budget() {
+    return budget;
   }
 
   void onOpen(long position) {
@@ -92,9 +101,13 @@ final class Delivery {
    * Whether more commands wait for the client than a leader would keep for a dead follower. One
    * that needs a copy never counts: its source may be waiting for a commit that needs this replica.
    */
-  boolean isSwamped(EntrySizes sizes) {
-    long waiting = log.positionAt(log.commitIndex()) - taken - settings.batching().backlog();
-    return isWhole() && waiting > sizes.entriesIn(settings.retention().bytesForSilent());
+  boolean isSwamped() {
+    long tolerated = taken + settings.batching().backlog();
+    if (!isWhole() || tolerated >= log.positionAt(log.commitIndex())) {
+      return false;
+    }
+    long after = tolerated > log.base().position() ? log.indexOf(tolerated) : log.base().index();
+    return log.sizes().between(after, log.commitIndex()) > budget.bytesForSilent();
   }
 
   /** Whether the client's disk is older than the log's base, and it has yet to be told. */
@@ -121,11 +134,10 @@ final class Delivery {
 
   /** A reign's client limits its own proposals, and must hear of them before anyone else does. */
   void applyCommitted(Context context) {
-    if (!isWhole()) {
-      return;
-    }
     long committed = log.positionAt(log.commitIndex());
-    while (applied < committed && (reigning || clientHasRoom())) {
+    while (isWhole()
+        && applied < committed
+        && (reigning || (clientHasRoom() && nodeHasRoom(context)))) {
       var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
       if (command.value() instanceof Log.Sized sized) {
         untaken.add(new Delivered(applied, sized.sizeBytes()));
@@ -133,12 +145,28 @@ final class Delivery {
       }
       tell(new Log.Apply(applied, command.value()), context);
     }
+    // Less than this may never be reported as taken, and must not keep other replicas waiting.
+    context.nowHolds(Replication.REPLAY_MEMORY, untakenBytes < Log.PACE_BYTES ? 0 : untakenBytes);
   }
 
-  /** A command's size is unknown until it is read, so the last one may go beyond the limit. */
+  /** The last command may go beyond the limit, or a large one would never be applied. */
   private boolean clientHasRoom() {
-    return applied - taken < settings.batching().backlog()
-        && untakenBytes < settings.batching().backlogBytes();
+    return applied - taken < settings.batching().backlog() && untakenBytes < budget.backlogBytes();
+  }
+
+  /**
+   * A command beyond this replica's limit waits its turn, or each replica could hold one. Any room
+   * will do, since the command may be larger than the whole pool.
+   */
+  private boolean nodeHasRoom(Context context) {
+    long next = log.indexOf(applied + 1);
+    long bytes = log.sizes().between(next - 1, next);
+    if (bytes <= budget.backlogBytes()
+        || context.tryToReserve(Replication.REPLAY_MEMORY, Log.PACE_BYTES)) {
+      return true;
+    }
+    context.setTimer(Reminder.Plain.ROOM_AWAITED, settings.timing().gathering());
+    return false;
   }
 
   void fetch(int from, long atLeast, Context context) {
@@ -164,19 +192,22 @@ final class Delivery {
     tell(new Log.MembersChanged(reigns, members, epoch), context);
   }
 
-  /** Whether the client has saved enough for {@link #forgetSaved} to be worth a try. */
-  boolean hasSavedMore() {
-    return saved - log.base().position() >= settings.retention().step();
-  }
-
   /** Forgets what the client has saved, but nothing beyond an index that others may need. */
   void forgetSaved(long limit, Context context) {
-    long index = Math.clamp(limit, log.base().index(), log.commitIndex());
+    long index =
+        budget.keepAfter(Math.clamp(limit, log.base().index(), log.commitIndex()), context);
     long position = Math.min(saved, log.positionAt(index));
-    if (position - log.base().position() >= settings.retention().step()) {
+    if (isWorthForgetting(position)) {
       log.forgetUpTo(position, context.disk());
       context.mark("log truncated");
     }
+  }
+
+  private boolean isWorthForgetting(long position) {
+    long commands = position - log.base().position();
+    return commands >= settings.retention().step()
+        || (commands > 0
+            && log.sizes().between(log.base().index(), log.indexOf(position)) >= STEP_BYTES);
   }
 
   private static void tell(Log.Notice notice, Context context) {

@@ -11,7 +11,6 @@ final class Follower {
   private final StoredLog log;
   private final Delivery client;
   private final int leader;
-  private final EntrySizes sizes = new EntrySizes();
 
   /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
   private long verified;
@@ -85,11 +84,10 @@ final class Follower {
    * lost on the way: it tries again at its next beat, and in the end sends a snapshot instead.
    */
   private List<Entry> admit(List<Entry> entries, Context context) {
-    if (!entries.isEmpty() && client.isSwamped(sizes)) {
+    if (!entries.isEmpty() && client.isSwamped()) {
       context.mark("entries refused");
       return List.of();
     }
-    entries.forEach(sizes::weigh);
     return entries;
   }
 

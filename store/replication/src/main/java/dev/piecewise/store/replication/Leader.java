@@ -36,7 +36,7 @@ final class Leader {
     this.self = self;
     this.log = log;
     this.client = client;
-    peers = new Peers(settings, self, log);
+    peers = new Peers(settings, self, log, client.budget());
     succession = new Succession(timing.handBackBeats(), self, log, peers);
     understudy = new Understudy(settings, peers);
     openingIndex = log.lastIndex() + 1;
@@ -89,7 +89,6 @@ final class Leader {
   void propose(Object value, Context context) {
     var command = new Command(value);
     log.appendAfter(log.lastIndex(), List.of(command), context.disk());
-    peers.weigh(command);
     context.soon(Reminder.Plain.FLUSH);
   }
 

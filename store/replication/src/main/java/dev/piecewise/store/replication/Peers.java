@@ -11,16 +11,16 @@ final class Peers {
   private final ReplicationSettings settings;
   private final Standing self;
   private final StoredLog log;
+  private final LogBudget budget;
 
   /** In order of node. */
   private final List<Peer> all = new ArrayList<>();
 
-  private final EntrySizes sizes = new EntrySizes();
-
-  Peers(ReplicationSettings settings, Standing self, StoredLog log) {
+  Peers(ReplicationSettings settings, Standing self, StoredLog log, LogBudget budget) {
     this.settings = settings;
     this.self = self;
     this.log = log;
+    this.budget = budget;
   }
 
   /** The peer on a node, or null. */
@@ -81,18 +81,13 @@ final class Peers {
     return reachedByQuorum(1, peer -> peer.isReachable() ? 1 : 0) > 0;
   }
 
-  void weigh(Entry entry) {
-    sizes.weigh(entry);
-  }
-
   /** The highest committed index that no peer needs, or that is too far back to keep for it. */
   long forgettable() {
     var retention = settings.retention();
     long index = log.commitIndex();
     for (Peer peer : all()) {
-      long bytes = peer.isPresumedDead() ? retention.bytesForSilent() : retention.bytesForSlow();
-      long oldestKept = log.commitIndex() - sizes.entriesIn(bytes);
-      index = Math.min(index, Math.max(peer.matched(), oldestKept));
+      long bytes = peer.isPresumedDead() ? budget.bytesForSilent() : retention.bytesForSlow();
+      index = Math.min(index, log.sizes().startOfLast(bytes, peer.matched(), log.commitIndex()));
     }
     return index;
   }

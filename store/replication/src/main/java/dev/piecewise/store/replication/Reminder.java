@@ -11,6 +11,8 @@ sealed interface Reminder {
     FLUSH,
     /** The {@link Understudy} has waited long enough. */
     GATHERED,
+    /** The node may have room by now for a large command that waits in the log. */
+    ROOM_AWAITED,
     ENTRIES_SYNCED,
     /** A crash would now resume the {@link ForcedRestart}. */
     RESTART_SYNCED,

@@ -142,6 +142,7 @@ public final class Replica implements Machine<Object> {
         leader.flush(context);
         leader.advance(context);
       }
+      case Plain.ROOM_AWAITED -> {}
       case Plain.GATHERED -> leader.release(context);
       case Plain.RESTART_SYNCED -> restart.onSynced();
       case Plain.ENTRIES_SYNCED -> onSynced(context);
@@ -375,6 +376,7 @@ public final class Replica implements Machine<Object> {
 
   /** After every input: tells the client what has changed, and lets go of what is not needed. */
   private void settle(Context context) {
+    client.budget().refresh(context);
     if (restart != null && restart.advance(context)) {
       restart = null;
       election.poll(context);
@@ -392,10 +394,14 @@ public final class Replica implements Machine<Object> {
     if (leader != null && leader.isEstablished()) {
       client.lead(context);
     }
-    if (client.hasSavedMore() && (leader != null || follower != null)) {
+    if (leader != null || follower != null) {
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);
     }
     log.releaseCommitted(leader != null ? leader.heldBack() : 0);
+    // A leader's client limits what it proposes.
+    if (leader == null) {
+      log.releaseBeyond(client.budget().backlogBytes());
+    }
   }
 
   /** Even a leader may have to fetch: its log can be the best one, though its client's is old. */

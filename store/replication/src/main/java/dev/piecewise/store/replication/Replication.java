@@ -14,6 +14,12 @@ public final class Replication {
   /** The types that a replica stores, besides its client's commands. */
   public static final List<Class<?>> STORED_TYPES = List.of(Entry.class);
 
+  /** The pool for the entries that a node's replicas keep on disk for followers that lag. */
+  public static final String KEPT_LOG = "kept log";
+
+  /** The pool for the commands that wait for the clients of a node's replicas. */
+  public static final String REPLAY_MEMORY = "replay";
+
   private Replication() {}
 
   /**

@@ -5,9 +5,6 @@ import java.time.Duration;
 
 /** A replica's tunables. Safety depends on none of them. */
 public record ReplicationSettings(Timing timing, Batching batching, Retention retention) {
-  /** One part in so many of a node's heap may hold commands that wait for its replicas' clients. */
-  private static final int BACKLOG_HEAP_DIVISOR = 32;
-
   /** The timers are slow because they are only a backstop: suspicion of a node is the fast path. */
   public static ReplicationSettings standard() {
     return new ReplicationSettings(
@@ -19,33 +16,7 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             4,
             10),
         new Batching(256, 64 << 10, 16, 4 * Log.PACE, 1 << 20, 64),
-        new Retention(64, 64L << 20, 1L << 30, 20));
-  }
-
-  /**
-   * For one of several replicas on a node, all of which may be waiting for the same follower at
-   * once, and all of which replay their logs at a start.
-   *
-   * @param heapBytes also the most that they may keep together, on disk, for followers
-   */
-  public ReplicationSettings sharing(long heapBytes, int replicas) {
-    long share = heapBytes / replicas;
-    int backlogBytes =
-        Math.clamp(share / BACKLOG_HEAP_DIVISOR, Log.PACE_BYTES, batching.backlogBytes);
-    return new ReplicationSettings(
-        timing,
-        new Batching(
-            batching.entries,
-            batching.bytes,
-            batching.window,
-            batching.backlog,
-            backlogBytes,
-            batching.gathered),
-        new Retention(
-            retention.step(),
-            Math.min(retention.bytesForSilent(), share / 4),
-            Math.min(retention.bytesForSlow(), share),
-            retention.graceBeats()));
+        new Retention(64, 64L << 20, Long.MAX_VALUE, 20));
   }
 
   /**
@@ -105,7 +76,8 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
 
   /**
    * How long commands are kept once the client has saved them. A follower that needs one that is
-   * gone must copy the client's whole state, so the log waits for it, within limits.
+   * gone must copy the client's whole state, so the log waits for it, within these limits and those
+   * of its node: see {@link LogBudget}.
    *
    * @param step the fewest commands that are worth forgetting at a time
    * @param bytesForSilent roughly how much is kept for a follower that is presumed dead

@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /**
  * A replica's entries, and how many of them are durable and committed. Memory holds only the marks,
- * which give the term, position and members at every index, and the uncommitted commands.
+ * which give the term, position and members at every index, and some of the last commands.
  */
 final class StoredLog {
   private static final Bytes COMMANDS = Bytes.of("c");
@@ -32,6 +32,8 @@ final class StoredLog {
 
   /** The last entries, in order. */
   private final List<Entry> recent = new ArrayList<>();
+
+  private final EntrySizes sizes;
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -62,6 +64,7 @@ final class StoredLog {
     }
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
+    sizes = new EntrySizes(disk);
     floor = (Point) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     durable = last;
@@ -146,6 +149,7 @@ final class StoredLog {
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
+            EntrySizes.erasure(),
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
             new Disk.Delete(ForcedRestart.TARGET),
@@ -168,6 +172,10 @@ final class StoredLog {
   /** Members take effect when they are appended, not when they commit (§4.1). */
   Membership members() {
     return lastMark().members();
+  }
+
+  EntrySizes sizes() {
+    return sizes;
   }
 
   long lastIndex() {
@@ -234,6 +242,7 @@ final class StoredLog {
     for (Entry entry : entries) {
       last++;
       recent.add(entry);
+      sizes.append(last, entry, changes);
       switch (entry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Mark mark -> {
@@ -274,6 +283,15 @@ final class StoredLog {
     }
   }
 
+  /**
+   * Drops all but so many bytes of entries from memory, committed or not. After a restart of all
+   * members, a follower may have to take its leader's whole log before any of it commits.
+   */
+  void releaseBeyond(long bytes) {
+    long before = last - recent.size();
+    recent.subList(0, (int) (sizes.startOfLast(bytes, before, last) - before)).clear();
+  }
+
   /** Forgets the commands up to a position, which the client has saved. */
   void forgetUpTo(long position, Disk disk) {
     long index = indexOf(position);
@@ -298,6 +316,7 @@ final class StoredLog {
     base = newBase;
     marks.headMap(base.index()).clear();
     put(base);
+    sizes.dropUpTo(base.index(), changes);
     changes.add(new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, base.index() + 1)));
     changes.add(new Disk.DeleteRange(key(MARKS, 0), key(MARKS, base.index() + 1)));
     changes.add(new Disk.Put(BASE, base));
@@ -307,6 +326,7 @@ final class StoredLog {
   private void dropAfter(long index, List<Disk.Change> changes) {
     Require.that(index >= commit, "committed entries are never overwritten");
     recent.subList((int) Math.max(0, recent.size() - (last - index)), recent.size()).clear();
+    sizes.dropAfter(index, changes);
     last = index;
     durable = Math.min(durable, index);
     syncing.replaceAll(covered -> Math.min(covered, index));

@@ -39,7 +39,7 @@ final class Saver {
   void applied(long position, Batch batch, Context context) {
     unsyncedBytes += batch.sizeBytes();
     if (position - syncing >= settings.saveAfterCommands()
-        || unsyncedBytes >= settings.saveAfterBytes()) {
+        || unsyncedBytes >= settings.saveAfterBytesAt(context)) {
       sync(position, context);
     } else if (position == syncing + 1) {
       context.setTimer(new Due(), settings.saveAfter(), settings.saveAfter().multipliedBy(2));

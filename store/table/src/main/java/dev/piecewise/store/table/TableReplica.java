@@ -22,6 +22,12 @@ public final class TableReplica implements Machine<Object> {
   /** The types that it stores or hands to the log, besides its client's values. */
   public static final List<Class<?>> VALUE_TYPES = List.of(Batch.class);
 
+  /** The pool that a node's replicas divide for the commands that they have not saved. */
+  public static final String UNSAVED = "unsaved";
+
+  /** The pool that a node's replicas divide for the chunks that they send to copiers. */
+  public static final String CHUNKS = "chunks";
+
   /**
    * What an operator may want to know.
    *
@@ -164,7 +170,7 @@ public final class TableReplica implements Machine<Object> {
     if (table.position() >= want.atLeast()) {
       context.send(
           context.self(Copying.PEER).on(want.copier()),
-          table.chunk(want.from(), settings.chunkBytes(), context.disk()));
+          table.chunk(want.from(), settings.chunkBytesAt(context), context.disk()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.table;
 
+import dev.piecewise.machine.Context;
 import java.time.Duration;
 
 /**
@@ -24,8 +25,6 @@ public record TableSettings(
     int chunkAttempts,
     long burstBytes,
     Duration burstInterval) {
-  private static final long NODE_UNSAVED_BYTES = 512L << 20;
-  private static final int NODE_CHUNK_BYTES = 512 << 10;
   private static final int LEAST_CHUNK_BYTES = 8 << 10;
 
   public static TableSettings production() {
@@ -46,21 +45,16 @@ public record TableSettings(
   }
 
   /**
-   * For one of several replicas on a node, all of which may be copying at once. A client's request
-   * can queue behind a chunk of each, so together they ask for little more than one would. They
-   * also share one budget for unsaved commands, since a start has to replay those of all of them.
+   * A client's request can queue behind a chunk of each replica on its node, so together they send
+   * little more than one would.
    */
-  public TableSettings sharing(int replicas) {
-    int chunkShare = Math.clamp(NODE_CHUNK_BYTES / replicas, LEAST_CHUNK_BYTES, chunkBytes);
-    long unsavedBytes = Math.min(saveAfterBytes, NODE_UNSAVED_BYTES / replicas);
-    return new TableSettings(
-        saveAfterCommands,
-        unsavedBytes,
-        saveAfter,
-        chunkShare,
-        chunkTimeout,
-        chunkAttempts,
-        burstBytes,
-        burstInterval);
+  int chunkBytesAt(Context context) {
+    long share = Math.max(LEAST_CHUNK_BYTES, context.evenShareOf(TableReplica.CHUNKS));
+    return (int) Math.min(chunkBytes, share);
+  }
+
+  /** A start has to replay the unsaved commands of all the replicas on its node. */
+  long saveAfterBytesAt(Context context) {
+    return Math.min(saveAfterBytes, context.evenShareOf(TableReplica.UNSAVED));
   }
 }

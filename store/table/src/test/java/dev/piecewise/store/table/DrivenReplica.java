@@ -26,6 +26,7 @@ final class DrivenReplica implements Context, Disk {
   private final Queue<Object> synced = new ArrayDeque<>();
 
   private int rowsScanned;
+  private long unsavedShare = Long.MAX_VALUE;
 
   DrivenReplica(int node, TableSettings settings) {
     this.node = node;
@@ -55,6 +56,15 @@ final class DrivenReplica implements Context, Disk {
 
   int rowsScanned() {
     return rowsScanned;
+  }
+
+  void shareUnsavedBytes(long share) {
+    unsavedShare = share;
+  }
+
+  @Override
+  public long evenShareOf(String pool) {
+    return pool.equals(TableReplica.UNSAVED) ? unsavedShare : Long.MAX_VALUE;
   }
 
   private List<Object> settle() {

@@ -141,7 +141,8 @@ class PacingTest {
 
   @Test
   void theReplicasOfANodeSaveBeforeTheirCommandsAddUpTo512MiB() {
-    var replica = new DrivenReplica(0, TableSettings.production().sharing(256));
+    var replica = new DrivenReplica(0, TableSettings.production());
+    replica.shareUnsavedBytes((512 << 20) / 256);
     var mebibyte = new Disk.Put(Bytes.of("a"), new Large(1 << 20));
     assertThat(replica.apply(mebibyte)).noneMatch(Log.Saved.class::isInstance);
     assertThat(replica.apply(mebibyte)).contains(new Log.Saved(2));

@@ -23,7 +23,24 @@ final class MemoryBudget {
   /** For what the leaders of shards have taken on, loaded, and not yet written. */
   final MemoryPool shards;
 
+  /** For the committed commands that replicas have handed to their tables. */
+  final MemoryPool replay;
+
+  /**
+   * For the log that is kept for followers. It is on disk, but the shared log's index takes a
+   * fraction of the heap for each byte.
+   */
+  final MemoryPool keptLog;
+
+  /** For the commands that a start would have to replay. */
+  final MemoryPool unsaved = new MemoryPool(512 << 20);
+
+  /** For one chunk of a copy from each replica. */
+  final MemoryPool chunks = new MemoryPool(512 << 10);
+
   MemoryBudget(long heapBytes) {
+    replay = new MemoryPool(heapBytes / 32);
+    keptLog = new MemoryPool(heapBytes);
     clientBytes = heapBytes / 4;
     requests = pool(heapBytes / 8);
     results = pool(heapBytes / 8);

@@ -97,18 +97,20 @@ final class Wiring {
   List<Binding> bindings(
       Provenance provenance, boolean foundingConfirmed, AddressBook.Listener membership) {
     PlacementSettings placement = config.tuning().placement();
-    int replicas =
-        Math.min(config.shards(), Math.ceilDiv(3 * config.shards(), config.holders().size()));
-    // The shared log's index takes a fraction of the heap for each byte that is kept on disk.
-    var log = ReplicationSettings.standard().sharing(Runtime.getRuntime().maxMemory(), replicas);
-    var table = TableSettings.savingEvery(config.tuning().saveEvery()).sharing(replicas);
+    var log = ReplicationSettings.standard();
+    var table = TableSettings.savingEvery(config.tuning().saveEvery());
     var participant = dev.piecewise.store.participant.Settings.production(config.retention());
     var coordinator = Settings.production().withRetention(config.retention());
     return List.of(
         bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
+            .drawingOn(
+                Map.of(
+                    Replication.KEPT_LOG, memory.keptLog, Replication.REPLAY_MEMORY, memory.replay))
             .storing(Storage.SHARED_LOG)
             .placedWith("shard"),
         bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
+            .drawingOn(
+                Map.of(TableReplica.UNSAVED, memory.unsaved, TableReplica.CHUNKS, memory.chunks))
             .storing(Storage.ROCKS_DB)
             .placedWith("shard"),
         bind(

@@ -1,0 +1,254 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Log;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Three replicas with the standard settings, driven by hand at sizes that no search could reach.
+ * Syncs are instant, and each client saves a command as soon as it is applied.
+ */
+final class DrivenGroup {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  private final Queue<Runnable> work = new ArrayDeque<>();
+  private final List<Node> nodes = ALL.stream().map(Node::new).toList();
+
+  /** The first node leads. */
+  DrivenGroup() {
+    for (Node node : nodes) {
+      node.rows.putAll(Replication.foundingRows(ALL));
+      node.boot();
+    }
+    node(0).fire(Reminder.Plain.TIMEOUT);
+    node(0).beat(2);
+  }
+
+  Node node(int id) {
+    return nodes.get(id);
+  }
+
+  private void settle() {
+    while (!work.isEmpty()) {
+      work.remove().run();
+    }
+  }
+
+  final class Node implements Context, Disk {
+    final TreeMap<Bytes, Object> rows = new TreeMap<>();
+    final List<Object> applied = new ArrayList<>();
+
+    /** The size of each pool, and what the node's other replicas hold of it. */
+    final Map<String, Long> poolBytes = new HashMap<>();
+
+    final Map<String, Long> othersHold = new HashMap<>();
+    int replicasOnNode = 1;
+    boolean cutOff;
+    int commandsRead;
+    int fetches;
+
+    private final int id;
+    private final Set<Object> timers = new HashSet<>();
+    private final Map<String, Long> holds = new HashMap<>();
+    private Replica replica;
+    private long incarnation;
+    private long reign;
+    private long position;
+
+    private Node(int id) {
+      this.id = id;
+    }
+
+    void boot() {
+      timers.clear();
+      incarnation++;
+      replica = Replica.withoutOwner(ReplicationSettings.standard());
+      replica.start(this);
+      replica.receive(new Log.Open(position, Log.NO_STAMP), this);
+    }
+
+    void bootEmpty() {
+      rows.clear();
+      position = 0;
+      boot();
+    }
+
+    void finishCopyAt(long copied) {
+      position = copied;
+      replica.receive(new Log.Open(position, Log.NO_STAMP), this);
+      settle();
+    }
+
+    void propose(Object command, int times) {
+      for (int count = 0; count < times; count++) {
+        replica.receive(new Log.Propose(reign, command), this);
+        settle();
+      }
+    }
+
+    void beat(int times) {
+      for (int count = 0; count < times; count++) {
+        fire(Reminder.Plain.HEARTBEAT);
+      }
+    }
+
+    void fire(Object reminder) {
+      remindIfSet(reminder);
+      settle();
+    }
+
+    private void remindIfSet(Object reminder) {
+      if (timers.remove(reminder)) {
+        replica.remind(reminder, this);
+      }
+    }
+
+    ReplicaStatus status() {
+      return replica.status();
+    }
+
+    long commandsOnDisk() {
+      return rows.values().stream().filter(Entry.Command.class::isInstance).count();
+    }
+
+    @Override
+    public <M> void send(Ref<M> to, M message) {
+      Node receiver = nodes.get(to.node());
+      switch (message) {
+        case Log.Lead lead -> reign = lead.reign();
+        case Log.Fetch _ -> fetches++;
+        case Log.Apply(long at, Object command) -> {
+          position = at;
+          applied.add(command);
+          work.add(() -> replica.receive(new Log.Taken(at), this));
+          work.add(() -> replica.receive(new Log.Saved(at), this));
+        }
+        case Raft.Message _ when !cutOff && !receiver.cutOff ->
+            work.add(() -> receiver.replica.receive(message, receiver));
+        default -> {}
+      }
+    }
+
+    @Override
+    public long evenShareOf(String pool) {
+      return poolBytes.getOrDefault(pool, Long.MAX_VALUE) / replicasOnNode;
+    }
+
+    @Override
+    public boolean tryToReserve(String pool, long bytes) {
+      return holds.getOrDefault(pool, 0L) + othersHold.getOrDefault(pool, 0L) + bytes
+          < poolBytes.getOrDefault(pool, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void nowHolds(String pool, long bytes) {
+      holds.put(pool, bytes);
+    }
+
+    @Override
+    public Object get(Bytes key) {
+      commandsRead += rows.get(key) instanceof Entry.Command ? 1 : 0;
+      return rows.get(key);
+    }
+
+    @Override
+    public List<Row> scan(Bytes from, Bytes to, int limit) {
+      return rows.subMap(from, to).entrySet().stream()
+          .limit(limit)
+          .map(row -> new Row(row.getKey(), row.getValue()))
+          .toList();
+    }
+
+    @Override
+    public void write(List<? extends Change> changes) {
+      for (Change change : changes) {
+        switch (change) {
+          case Put(var key, var value) -> rows.put(key, value);
+          case Delete(var key) -> rows.remove(key);
+          case DeleteRange(var from, var to) -> rows.subMap(from, to).clear();
+        }
+      }
+    }
+
+    @Override
+    public void sync(Object reminder) {
+      work.add(() -> replica.remind(reminder, this));
+    }
+
+    @Override
+    public Ref<?> self() {
+      return Log.REPLICA.at(id);
+    }
+
+    @Override
+    public Disk disk() {
+      return this;
+    }
+
+    @Override
+    public void setTimer(Object reminder, Duration earliest, Duration latest) {
+      timers.add(reminder);
+    }
+
+    @Override
+    public void cancel(Object reminder) {
+      timers.remove(reminder);
+    }
+
+    @Override
+    public void soon(Object reminder) {
+      if (timers.add(reminder)) {
+        work.add(() -> remindIfSet(reminder));
+      }
+    }
+
+    @Override
+    public long incarnation() {
+      return incarnation;
+    }
+
+    @Override
+    public long clockMillis() {
+      return 0;
+    }
+
+    @Override
+    public int choose(int bound) {
+      return 0;
+    }
+
+    @Override
+    public void mark(String name) {}
+
+    @Override
+    public void onSuspicion(int node, Object reminder) {}
+
+    @Override
+    public void stop() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <M> Ref<M> create(Interface<M> face, String name) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

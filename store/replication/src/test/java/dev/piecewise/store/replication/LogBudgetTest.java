@@ -1,0 +1,149 @@
+package dev.piecewise.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.DrivenGroup.Node;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each node may keep 512 MiB for followers and has 16 replicas. So an even share is 32 MiB, and 8
+ * MiB are kept for a dead follower. Every command takes 1 MiB.
+ */
+class LogBudgetTest {
+  private static final long MEBIBYTE = 1 << 20;
+  private static final Large COMMAND = new Large((int) MEBIBYTE - Entry.SMALL_BYTES);
+  private static final int BEATS_UNTIL_DEAD = 24;
+
+  private final DrivenGroup group = new DrivenGroup();
+  private final Node leader = group.node(0);
+  private final Node follower = group.node(1);
+  private final Node laggard = group.node(2);
+  private final List<Node> all = List.of(leader, follower, laggard);
+
+  private record Large(int sizeBytes) implements Log.Sized {}
+
+  @BeforeEach
+  void setBudgets() {
+    for (Node node : all) {
+      node.poolBytes.put(Replication.KEPT_LOG, 512 * MEBIBYTE);
+      node.poolBytes.put(Replication.REPLAY_MEMORY, 16 * MEBIBYTE);
+      node.replicasOnNode = 16;
+    }
+  }
+
+  @Test
+  void aLaggardKeepsUncommittedEntriesOnDiskAndNotInMemory() {
+    laggard.cutOff = true;
+    leader.propose(COMMAND, 30);
+    laggard.cutOff = false;
+    all.forEach(Node::boot);
+    for (int round = 0; round < 5 && !leader.status().elected(); round++) {
+      leader.fire(Reminder.Plain.TIMEOUT);
+    }
+    leader.beat(2);
+
+    assertThat(laggard.applied).hasSize(30);
+    assertThat(laggard.commandsRead).isGreaterThanOrEqualTo(29);
+  }
+
+  @Test
+  void aDeadFollowerIsKeptItsShareFromTheFirstEntryOn() {
+    laggard.cutOff = true;
+    leader.beat(BEATS_UNTIL_DEAD);
+    leader.propose(COMMAND, 50);
+
+    assertThat(leader.commandsOnDisk()).isEqualTo(8);
+    assertThat(follower.commandsOnDisk()).isEqualTo(9);
+  }
+
+  @Test
+  void theSizeOfALogOutlivesARestart() {
+    laggard.cutOff = true;
+    leader.propose(COMMAND, 30);
+
+    var log = new StoredLog(leader);
+    assertThat(log.sizes().between(log.base().index(), log.lastIndex()) / MEBIBYTE).isEqualTo(30);
+  }
+
+  @Test
+  void theShareShrinksWhenTheNodeGetsMoreReplicas() {
+    laggard.cutOff = true;
+    leader.beat(BEATS_UNTIL_DEAD);
+    leader.propose(COMMAND, 50);
+    leader.replicasOnNode = 64;
+    leader.propose(COMMAND, 1);
+
+    assertThat(leader.commandsOnDisk()).isEqualTo(2);
+  }
+
+  @Test
+  void aLargeCommandWaitsInTheLogUntilTheNodeHasRoom() {
+    follower.replicasOnNode = 256;
+    follower.othersHold.put(Replication.REPLAY_MEMORY, 16 * MEBIBYTE);
+    leader.propose(new Large(32 << 20), 1);
+    leader.beat(1);
+    assertThat(follower.applied).isEmpty();
+
+    follower.othersHold.clear();
+    follower.fire(Reminder.Plain.ROOM_AWAITED);
+    assertThat(follower.applied).hasSize(1);
+  }
+
+  @Test
+  void aCopyIsNotInVainThoughFarMoreThanAShareIsWrittenMeanwhile() {
+    long copied = beginCopy();
+    writeWhileTheCopierAnswers(400);
+    laggard.finishCopyAt(copied);
+    leader.beat(4);
+
+    assertThat(laggard.fetches).isEqualTo(1);
+    assertThat(laggard.status().trusted()).isTrue();
+    assertThat(leader.commandsOnDisk()).isZero();
+  }
+
+  @Test
+  void aCopyThatStallsHoldsOnlyWhatTheNodesOtherLogsLeave() {
+    beginCopy();
+    writeWhileTheCopierAnswers(1_000);
+    assertThat(leader.commandsOnDisk()).isBetween(448L, 512L);
+
+    follower.othersHold.put(Replication.KEPT_LOG, 400 * MEBIBYTE);
+    writeWhileTheCopierAnswers(10);
+    assertThat(follower.commandsOnDisk()).isBetween(98L, 113L);
+
+    leader.othersHold.put(Replication.KEPT_LOG, 512 * MEBIBYTE);
+    writeWhileTheCopierAnswers(10);
+    assertThat(leader.commandsOnDisk()).isEqualTo(32);
+  }
+
+  @Test
+  void aCopierThatDiesHoldsNoMoreThanAnyDeadFollower() {
+    beginCopy();
+    writeWhileTheCopierAnswers(400);
+    laggard.cutOff = true;
+    leader.beat(BEATS_UNTIL_DEAD + 1);
+
+    assertThat(leader.commandsOnDisk()).isEqualTo(8);
+    assertThat(follower.commandsOnDisk()).isEqualTo(8);
+  }
+
+  /** Returns the position of the copy. */
+  private long beginCopy() {
+    leader.propose(COMMAND, 100);
+    leader.beat(1);
+    laggard.bootEmpty();
+    leader.beat(2);
+    assertThat(laggard.fetches).isEqualTo(1);
+    return leader.status().applied();
+  }
+
+  private void writeWhileTheCopierAnswers(int commands) {
+    for (int count = 0; count < commands; count++) {
+      leader.propose(COMMAND, 1);
+      leader.beat(1);
+    }
+  }
+}
