@@ -112,6 +112,14 @@ public interface Context {
     return false;
   }
 
+  /**
+   * A pool's size, divided by the number of the node's machines that now draw on it. The checker
+   * sets no limit, so treat it as you treat a limit of your own.
+   */
+  default long evenShareOf(String pool) {
+    return Long.MAX_VALUE;
+  }
+
   /** Notes that a named branch was taken. A check can demand it, and a cluster counts it. */
   void mark(String name);
 
