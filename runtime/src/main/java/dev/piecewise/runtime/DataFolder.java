@@ -62,6 +62,7 @@ final class DataFolder implements AutoCloseable {
   private volatile boolean replicated;
   private volatile boolean verified;
   private boolean warned;
+  private final long place;
 
   DataFolder(NodeSettings settings, List<Binding> bindings, Codec codec, Health health) {
     folder = settings.folder;
@@ -95,6 +96,7 @@ final class DataFolder implements AutoCloseable {
                 store -> new RocksStore(store, settings.rocksDb(), codec, health::fail),
                 (store, reason) -> remains.salvageTable(store, settings.rocksDb(), reason)));
       }
+      place = Place.of(folder);
     } catch (IOException | RuntimeException e) {
       close();
       throw switch (e) {
@@ -148,6 +150,10 @@ final class DataFolder implements AutoCloseable {
     Files.write(folder.resolve(REPLICATED), new byte[0]);
     Folders.force(folder);
     replicated = true;
+  }
+
+  long place() {
+    return place;
   }
 
   boolean isReplicated() {

@@ -242,6 +242,11 @@ public final class Node implements AutoCloseable {
     return folder.isVerified();
   }
 
+  /** A random number that its folder keeps across restarts, and a copy of its files does not. */
+  public long place() {
+    return folder.place();
+  }
+
   /** See {@link NodeSettings#replicated}. */
   public boolean isReplicated() {
     return folder.isReplicated();

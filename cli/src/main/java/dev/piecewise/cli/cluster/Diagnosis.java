@@ -1,5 +1,6 @@
 package dev.piecewise.cli.cluster;
 
+import static dev.piecewise.cli.cluster.ReplicaCondition.COPIED_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.COPYING;
 import static dev.piecewise.cli.cluster.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DISK_HUNG;
@@ -127,8 +128,13 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    boolean logsLost = 2 * among(causes, NO_LOG).size() > voters;
-    if (logsLost) {
+    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG).size() > voters;
+    if (logsLost && causes.containsKey(COPIED_LOG)) {
+      return ("A copy may be out of date, and its original may still run. Start %s on the original"
+              + " folder and address. Or make sure that no original ever runs again, start"
+              + " every other node, and run `recover --accept-data-loss`.")
+          .formatted(name(causes.get(COPIED_LOG)));
+    } else if (logsLost) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
     // Restarted members need every one of their fellows, so one that lacks writes may stop them.
@@ -139,6 +145,11 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           + " reach each other, no replica has every confirmed write: put back the latest"
           + " copy of a log or table that was lost, or if there is none, run `recover"
           + " --accept-data-loss`.";
+    } else if (steps.isEmpty()
+        && causes.containsKey(RESTARTED)
+        && !among(causes, NO_LOG, COPIED_LOG).isEmpty()) {
+      return "Wait for an election. If none succeeds, check the network between its nodes, and that"
+          + " no node runs on a folder that another has since replaced.";
     } else if (steps.isEmpty()) {
       return "Wait for an election. If none succeeds, check the network between its nodes.";
     }

@@ -19,6 +19,7 @@ public enum ReplicaCondition {
   DISK_HUNG("waiting for a disk that hangs"),
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
+  COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
@@ -46,6 +47,7 @@ public enum ReplicaCondition {
     }
     return switch (copy.get().state()) {
       case NO_LOG -> NO_LOG;
+      case COPIED_LOG -> COPIED_LOG;
       case OLD_LOG -> OLD_LOG;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;

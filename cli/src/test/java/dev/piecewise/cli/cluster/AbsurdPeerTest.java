@@ -46,7 +46,7 @@ class AbsurdPeerTest implements Network.Listener {
       // Once in the log, this would stop the node at every start.
       outbox.add(new Envelope(Log.REPLICA.at(0, "0"), new Log.Propose(1, "no batch")));
       // These would erase the shard, or have its host believe that it is gone.
-      outbox.add(new Envelope(Tenancy.TENANT.at(0, "0"), new Tenancy.Leave()));
+      outbox.add(new Envelope(Tenancy.TENANT.at(0, "0"), new Tenancy.Leave(false)));
       outbox.add(new Envelope(Log.OWNER.at(0, "0"), new Log.Erased()));
       outbox.add(new Envelope(Tenancy.LANDLORD.at(0), new Tenancy.Left(0)));
       outbox.flush();
@@ -54,7 +54,7 @@ class AbsurdPeerTest implements Network.Listener {
           "they are dropped",
           _ -> cluster.marks("runtime: messages from afar to a local interface", 0) == 4);
 
-      var headless = new Raft.Append(9, 66, null, List.of(), 0, 0, 0, Optional.empty());
+      var headless = new Raft.Append(9, 66, null, List.of(), 0, 0, 0, Optional.empty(), null);
       outbox.add(new Envelope(Raft.PEER.at(0, "0"), headless));
       outbox.flush();
       while (!Files.readString(folder.log(0)).contains("serves again")) {

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -23,13 +24,16 @@ public final class Directory implements Machine<Object> {
       List.of(Post.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT);
 
   /** The types that it puts in its table. A host stores some of them too. */
-  public static final List<Class<?>> STORED = List.of(Member.class, Group.class, Receipt.class);
+  public static final List<Class<?>> STORED =
+      List.of(Member.class, Group.class, Receipt.class, Eras.class);
 
   private final Chart founding;
   private final PlacementSettings settings;
 
   /** Null while following, and until the table has been read. */
   private Reign reign;
+
+  private List<Origin> origins = List.of();
 
   /** An empty table stands for the chart that the cluster was founded with. */
   public Directory(Chart founding, PlacementSettings settings) {
@@ -46,11 +50,15 @@ public final class Directory implements Machine<Object> {
   public void receive(Object message, Context context) {
     switch (message) {
       case Table.Reply reply -> hearTable(reply, context);
+      case Post.Resumed resumed -> origins = resumed.origins();
       case Post.ToDirectory _, Resharding.Report _ when reign == null -> {}
-      case Post.Report report -> reign.hear(report, context);
+      case Post.Report report -> {
+        reign.hear(report, context);
+        reign.beginEraIfDue(origins, context);
+      }
       case Post.Forward(Placement.Ask ask) -> reign.take(ask, context);
       case Post.Echo echo -> reign.hear(echo);
-      case Post.Recalled(Chart chart) -> reign.recall(chart, context);
+      case Post.Recalled recalled -> reign.recall(recalled, context);
       case Resharding.Report report -> reign.hear(report, context);
       default -> throw new UnexpectedInput("the directory does not take " + message);
     }

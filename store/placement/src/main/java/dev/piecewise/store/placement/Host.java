@@ -28,12 +28,16 @@ import java.util.TreeMap;
  * Erasing is not. After a start the disk may be old, and a late chart from between then and now may
  * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
  * has a chart that the directory has proven to be the latest since this start. Any later chart that
- * gives it the replica again waits for its {@code ready} before the group counts on it.
+ * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
+ * surplus replica also stays until the shard is heard to serve, since it may be the last.
  *
  * <p>An old disk may also hold a replica of a group that has left this node. Were its fellows'
  * disks old too, they would take each other for the group after a power cut. So a replica is told
  * that it is {@linkplain Tenancy.Listed listed} only once the host is sure, or has completed a
  * {@link TopologySync}.
+ *
+ * <p>A disk may even be from a history that the cluster has abandoned. {@link Eras} keep its chart
+ * from spreading, and the directory then has it replaced.
  */
 public final class Host implements Machine<Object> {
   /** What a host serves, the main interface first. */
@@ -68,6 +72,8 @@ public final class Host implements Machine<Object> {
 
   private record Stored(long epoch) {}
 
+  private record Replaced() {}
+
   private final Setting setting;
   private final PlacementSettings settings;
   private final Tenants tenants = new Tenants();
@@ -75,7 +81,11 @@ public final class Host implements Machine<Object> {
   private Chart chart = Chart.NONE;
   private long durable = Chart.NONE.epoch();
   private long ready = Chart.NONE.epoch();
+  private Eras eras = Eras.NONE;
   private boolean sure;
+
+  /** Whether it has stored the chart of another history, and only waits for its node to restart. */
+  private boolean replaced;
 
   /** Null once its chart is known to be no older than this start. */
   private TopologySync sync;
@@ -110,7 +120,9 @@ public final class Host implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-    chart = Rows.chartIn(context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE), chart);
+    List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);
+    chart = Rows.chartIn(rows, chart);
+    eras = Rows.erasIn(rows);
     durable = chart.epoch();
     tenants.recover(context);
     boolean firstStart = context.disk().get(Rows.UNUSED) != null;
@@ -137,6 +149,9 @@ public final class Host implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    if (replaced) {
+      return;
+    }
     switch (message) {
       case Post.News news -> hear(news, context);
       case Post.Query(int node, long known, long incarnation) -> {
@@ -162,13 +177,19 @@ public final class Host implements Machine<Object> {
           when epoch == chart.epoch()
               && members.stream().allMatch(id -> chart.member(id).isPresent()) -> {
         Group directory = chart.group(Group.DIRECTORY).orElseThrow().settledOn(members, false);
-        adopt(new Chart(epoch + 1, List.of(), List.of(directory.inEpoch(epoch + 1))), context);
+        adopt(
+            new Chart(epoch + 1, List.of(), List.of(directory.inEpoch(epoch + 1))), eras, context);
       }
       case Post.ReplaceDirectory _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Echo echo when echo.route().isEmpty() -> tell(echo, context);
       case Post.Echo echo -> context.send(Post.HOST.at(echo.route().getFirst()), echo.passedOn());
       case Post.Relay(var client, var answer) -> context.send(client, answer);
+      case Post.Served(int shard) -> {
+        tenants.supersede(shard, chart, context.self().node());
+        settle(context);
+      }
+      case Tenancy.Estranged(int group) -> tenants.dismiss(group, true, context);
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);
         settle(context);
@@ -181,6 +202,8 @@ public final class Host implements Machine<Object> {
   @Override
   public void remind(Object reminder, Context context) {
     switch (reminder) {
+      case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, chart));
+      case Stored _, Tick _ when replaced -> {}
       case Stored(long epoch) -> {
         durable = epoch;
         settle(context);
@@ -207,29 +230,44 @@ public final class Host implements Machine<Object> {
 
   /** Returns whether its chart is now at least as recent as the news. */
   private boolean hear(Post.News news, Context context) {
-    if (chart.epoch() < news.changes().epoch()) {
+    boolean isFresh = news.freshFor().equals(Optional.of(context.incarnation()));
+    boolean overrules = isFresh && news.isWhole() && !news.eras().yieldsTo(eras, chart);
+    boolean isLater = chart.epoch() < news.changes().epoch();
+    if (isLater || !eras.equals(news.eras())) {
       Chart changes = news.changes().since(chart.epoch());
+      Chart theirs = chart.with(changes);
       // Otherwise the news leaves a gap, or comes from a cluster whose history has diverged.
-      if (chart.with(changes).fingerprint() == news.fingerprint()) {
-        adopt(changes, context);
+      boolean follows =
+          theirs.epoch() >= chart.epoch() && theirs.fingerprint() == news.fingerprint();
+      if (follows && (overrules || eras.yieldsTo(news.eras(), theirs))) {
+        adopt(changes, news.eras(), context);
+      } else if (overrules) {
+        replace(news, context);
+        return false;
       }
     }
     int self = context.self().node();
-    if (news.isWhole() && news.changes().isRemoved(self) && !chart.isRemoved(self)) {
+    if (news.isWhole()
+        && news.changes().isRemoved(self)
+        && !chart.isRemoved(self)
+        && eras.yieldsTo(news.eras(), news.changes())) {
       // It has gone on from an old disk by itself. The watchers stop the node.
       setting.watchers().forEach(watcher -> context.send(watcher, news.changes()));
     }
     boolean caughtUp =
-        chart.epoch() > news.changes().epoch() || chart.fingerprint() == news.fingerprint();
-    if (!sure && caughtUp && news.freshFor().equals(Optional.of(context.incarnation()))) {
+        eras.includes(news.eras())
+            && (chart.epoch() > news.changes().epoch()
+                || chart.fingerprint() == news.fingerprint());
+    if (!sure && caughtUp && isFresh) {
       sure = true;
       settle(context);
     }
     finishSyncIfDue(context);
     if (news.leader() != Post.HEARSAY) {
       leader = news.leader();
-      if (news.changes().epoch() < chart.epoch()) {
-        context.send(Post.directoryAt(leader), new Post.Recalled(chart));
+      if (news.changes().epoch() < chart.epoch() || !eras.equals(news.eras())) {
+        var recalled = new Post.Recalled(self, context.incarnation(), chart, eras);
+        context.send(Post.directoryAt(leader), recalled);
       }
       if (reportedTo != leader) {
         reportedTo = leader;
@@ -243,7 +281,7 @@ public final class Host implements Machine<Object> {
   private void takeTheSeedIfNobodyHasAChart(Context context) {
     if (chart.equals(Chart.NONE) && sync.mayTakeTheSeed()) {
       context.mark("founding chart taken");
-      adopt(setting.seed(), context);
+      adopt(setting.seed(), eras, context);
     }
   }
 
@@ -262,13 +300,30 @@ public final class Host implements Machine<Object> {
     }
   }
 
-  private void adopt(Chart changes, Context context) {
+  private void adopt(Chart changes, Eras itsEras, Context context) {
     chart = chart.with(changes);
     var rows = new ArrayList<>(Rows.of(changes));
+    if (!itsEras.equals(eras)) {
+      eras = itsEras;
+      rows.add(new Disk.Put(Rows.ERAS, eras));
+    }
     rows.add(tenants.reserve(chart, context.self().node()));
     context.disk().write(rows);
     context.disk().sync(new Stored(chart.epoch()));
     publish(context);
+  }
+
+  /** Its node's machines may hold routes of the old chart, so the watchers restart the node. */
+  private void replace(Post.News whole, Context context) {
+    context.mark("chart of an abandoned history replaced");
+    replaced = true;
+    chart = whole.changes();
+    var rows = new ArrayList<>(Rows.erasure());
+    rows.addAll(Rows.of(chart));
+    rows.add(new Disk.Put(Rows.ERAS, whole.eras()));
+    rows.add(tenants.reserve(chart, context.self().node()));
+    context.disk().write(rows);
+    context.disk().sync(new Replaced());
   }
 
   private void publish(Context context) {
@@ -300,9 +355,9 @@ public final class Host implements Machine<Object> {
       return;
     }
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
-    tell(
-        new Post.Report(context.self().node(), setting.addresses(), chart.epoch(), ready, unsure),
-        context);
+    int self = context.self().node();
+    List<Integer> kept = tenants.kept(chart, self);
+    tell(new Post.Report(self, setting.addresses(), chart.epoch(), ready, unsure, kept), context);
   }
 
   /**
@@ -332,7 +387,8 @@ public final class Host implements Machine<Object> {
   }
 
   private Post.News hearsay(long known) {
-    return new Post.News(chart.fingerprint(), chart.since(known), Post.HEARSAY, Optional.empty());
+    return new Post.News(
+        chart.fingerprint(), chart.since(known), Post.HEARSAY, Optional.empty(), eras);
   }
 
   private List<Integer> directory() {

@@ -2,6 +2,7 @@ package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -33,15 +34,33 @@ public final class Post {
    * @param known the epoch of its chart
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
    * @param unsure its incarnation, until it has had news that was proven fresh
+   * @param kept the shards of which it keeps a surplus replica until it hears {@link Served}
    */
   public record Report(
-      int node, Member.Addresses addresses, long known, long ready, Optional<Long> unsure)
-      implements ToDirectory {}
+      int node,
+      Member.Addresses addresses,
+      long known,
+      long ready,
+      Optional<Long> unsure,
+      List<Integer> kept)
+      implements ToDirectory {
+    public Report {
+      kept = List.copyOf(kept);
+    }
+  }
 
   public record Forward(Placement.Ask ask) implements ToDirectory {}
 
-  /** The whole chart of a host that has had older {@link News} from the directory. */
-  public record Recalled(Chart chart) implements ToDirectory {}
+  /** The whole chart of a host that has had older {@link News}, or news of another era. */
+  public record Recalled(int node, long incarnation, Chart chart, Eras eras)
+      implements ToDirectory {}
+
+  /** From its own tenant: the origins of the directory's log, which this replica now leads. */
+  public record Resumed(List<Origin> origins) implements ToDirectory {
+    public Resumed {
+      origins = List.copyOf(origins);
+    }
+  }
 
   public sealed interface ToHost {}
 
@@ -52,7 +71,8 @@ public final class Post {
    * @param leader the directory's leader, who sent this, or {@link #HEARSAY}
    * @param freshFor no later chart had been shown to anyone when this incarnation started
    */
-  public record News(long fingerprint, Chart changes, int leader, Optional<Long> freshFor)
+  public record News(
+      long fingerprint, Chart changes, int leader, Optional<Long> freshFor, Eras eras)
       implements ToHost {
     boolean isWhole() {
       return changes.fingerprint() == fingerprint;
@@ -95,6 +115,9 @@ public final class Post {
       return new Echo(move, newcomer, route.subList(1, route.size()));
     }
   }
+
+  /** A leader among the nodes that the chart gives this shard has just answered the directory. */
+  public record Served(int shard) implements ToHost {}
 
   public record Relay(Ref<Placement.Answer> client, Placement.Answer answer) implements ToHost {}
 }

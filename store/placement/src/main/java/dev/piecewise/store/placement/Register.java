@@ -28,7 +28,7 @@ final class Register {
   private static final long EPOCHS_SKIPPED = 1 << 20;
 
   /** A write on its way, with what it will make true and what may then be said. */
-  private record Unwritten(Chart chart, List<Post.Relay> answers) {}
+  private record Unwritten(Chart chart, Eras eras, List<Post.Relay> answers) {}
 
   private final long reign;
   private final int mostReceipts;
@@ -44,6 +44,8 @@ final class Register {
 
   private Chart committed;
   private Chart draft;
+  private Eras committedEras;
+  private Eras draftEras;
   private long writes;
   private long confirmations;
 
@@ -52,6 +54,8 @@ final class Register {
     mostReceipts = settings.mostReceipts();
     committed = Rows.chartIn(rows, founding);
     draft = committed;
+    committedEras = Rows.erasIn(rows);
+    draftEras = committedEras;
     Rows.valuesIn(rows, Receipt.class).forEach(receipt -> receipts.put(receipt.serial(), receipt));
   }
 
@@ -61,6 +65,21 @@ final class Register {
 
   Chart draft() {
     return draft;
+  }
+
+  Eras committedEras() {
+    return committedEras;
+  }
+
+  Eras draftEras() {
+    return draftEras;
+  }
+
+  void put(Eras eras) {
+    if (!eras.equals(draftEras)) {
+      draftEras = eras;
+      edits.add(new Disk.Put(Rows.ERAS, eras));
+    }
   }
 
   boolean hasRoom() {
@@ -167,7 +186,7 @@ final class Register {
   void flush(Context context) {
     if (!edits.isEmpty() || (!answers.isEmpty() && !unwritten.isEmpty())) {
       ask(new Table.Write(reign, ++writes, edits), context);
-      unwritten.add(new Unwritten(draft, List.copyOf(answers)));
+      unwritten.add(new Unwritten(draft, draftEras, List.copyOf(answers)));
     } else {
       answers.forEach(answer -> send(answer, context));
     }
@@ -179,6 +198,7 @@ final class Register {
   List<Post.Relay> written() {
     Unwritten write = unwritten.removeFirst();
     committed = write.chart();
+    committedEras = write.eras();
     return write.answers();
   }
 

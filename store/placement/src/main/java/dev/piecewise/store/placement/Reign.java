@@ -1,13 +1,16 @@
 package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The directory while it leads. Decisions are made on the register's draft, and nothing leaves this
@@ -30,6 +33,12 @@ final class Reign {
   private final Foreman foreman;
   private final Planner planner;
   private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
+
+  /** The nodes that have shown this reign no chart beyond its own. */
+  private final TreeSet<Integer> inStep = new TreeSet<>();
+
+  /** By shard, the nodes that keep a surplus replica until they hear that it serves. */
+  private final TreeMap<Integer, TreeSet<Integer>> keepers = new TreeMap<>();
 
   /**
    * Until it knows as much as its own host, it changes nothing: its log may have lost its end, and
@@ -66,19 +75,52 @@ final class Reign {
     if (member == null || member.role() == Member.Role.REMOVED) {
       return;
     }
-    boolean readier = roll.hear(report.node(), report.known(), report.ready());
-    boolean isOwn = report.node() == context.self().node();
-    if (!abreast && isOwn && report.known() <= register.draft().epoch()) {
+    // A host with a later chart may be ready for the epochs of another history.
+    boolean isAhead = report.known() > register.draft().epoch();
+    long ready = isAhead ? Chart.NONE.epoch() : report.ready();
+    boolean readier = roll.hear(report.node(), isAhead ? ready : report.known(), ready);
+    if (!isAhead) {
+      inStep.add(report.node());
+    }
+    if (!abreast && inStep.contains(context.self().node())) {
       abreast = true;
       order(context);
     }
-    report.unsure().ifPresent(incarnation -> doubt(report, incarnation, context));
+    report
+        .unsure()
+        .ifPresent(incarnation -> doubt(report.node(), incarnation, report.known(), context));
+    report.kept().forEach(shard -> askAfter(shard, report.node(), context));
     if (!member.addresses().equals(report.addresses()) && mayChange()) {
       register.putMember(member.id(), report.addresses(), member.role());
       register.flush(context);
     }
     if (readier && abreast) {
       foreman.orderFor(report.node(), context);
+    }
+  }
+
+  private void askAfter(int shard, int keeper, Context context) {
+    keepers.computeIfAbsent(shard, _ -> new TreeSet<>()).add(keeper);
+    var probe = new Resharding.Weigh(context.self(Resharding.DIRECTOR));
+    hostsOf(shard).forEach(node -> context.send(Resharding.at(node, shard), probe));
+  }
+
+  private List<Integer> hostsOf(int shard) {
+    return register.committed().group(shard).map(Group::hosts).orElse(List.of());
+  }
+
+  /** Any node that was absent had no later chart than the directory's nodes have now. */
+  void beginEraIfDue(List<Origin> origins, Context context) {
+    Chart chart = register.draft();
+    Eras eras = register.draftEras().naming(origins, chart);
+    if (!eras.equals(register.draftEras())
+        && mayChange()
+        && chart.members().stream()
+            .filter(it -> it.role() == Member.Role.HOLDER || it.role() == Member.Role.DRAINED)
+            .allMatch(it -> it.isAway() || inStep.contains(it.id()))) {
+      context.mark("era begun");
+      register.put(eras);
+      register.flush(context);
     }
   }
 
@@ -89,6 +131,11 @@ final class Reign {
   void hear(Resharding.Report report, Context context) {
     if (report instanceof Resharding.Weight answer) {
       tasks.hear(answer, context);
+      if (keepers.containsKey(answer.shard())
+          && hostsOf(answer.shard()).contains(answer.leader())) {
+        var served = new Post.Served(answer.shard());
+        keepers.remove(answer.shard()).forEach(node -> context.send(Post.HOST.at(node), served));
+      }
     }
     if (abreast && foreman.hear(report, context)) {
       planner.plan(context);
@@ -99,12 +146,20 @@ final class Reign {
   /**
    * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
    * lost its end, in a forced recovery. Then it must not go on from the old chart, or hosts would
-   * erase the shards that have moved since.
+   * erase the shards that have moved since. But a host that lacks the present era has nothing to
+   * add. It is sent the whole chart, with the proof that it needs to give up its own.
    */
-  void recall(Chart chart, Context context) {
-    if (chart.epoch() > register.draft().epoch() && chart.descendsFrom(register.draft())) {
-      context.mark("chart recalled");
-      register.restore(chart);
+  void recall(Post.Recalled host, Context context) {
+    Chart chart = host.chart();
+    Eras eras = register.draftEras();
+    if (!eras.yieldsTo(host.eras(), chart)) {
+      doubt(host.node(), host.incarnation(), Chart.NONE.epoch(), context);
+    } else if (chart.epoch() >= register.draft().epoch() && chart.descendsFrom(register.draft())) {
+      if (chart.epoch() > register.draft().epoch()) {
+        context.mark("chart recalled");
+        register.restore(chart);
+      }
+      register.put(host.eras());
       register.flush(context);
     }
   }
@@ -119,8 +174,9 @@ final class Reign {
 
   void written(Context context) {
     long before = register.committed().epoch();
+    Eras erasBefore = register.committedEras();
     List<Post.Relay> answers = register.written();
-    if (register.committed().epoch() > before) {
+    if (register.committed().epoch() > before || !register.committedEras().equals(erasBefore)) {
       announce(before, context);
       order(context);
     }
@@ -175,10 +231,12 @@ final class Reign {
     }
   }
 
-  private void doubt(Post.Report report, long incarnation, Context context) {
-    Doubt before = doubts.get(report.node());
+  private void doubt(int node, long incarnation, long known, Context context) {
+    Doubt before = doubts.get(node);
     if (before == null || before.incarnation() != incarnation) {
-      doubts.put(report.node(), new Doubt(incarnation, report.known(), register.confirm(context)));
+      doubts.put(node, new Doubt(incarnation, known, register.confirm(context)));
+    } else if (known < before.known()) {
+      doubts.put(node, new Doubt(incarnation, known, before.confirmation()));
     }
   }
 
@@ -197,6 +255,7 @@ final class Reign {
   private Post.News news(long since, Optional<Long> freshFor, Context context) {
     Chart chart = register.committed();
     Chart changes = chart.since(since);
-    return new Post.News(chart.fingerprint(), changes, context.self().node(), freshFor);
+    return new Post.News(
+        chart.fingerprint(), changes, context.self().node(), freshFor, register.committedEras());
   }
 }

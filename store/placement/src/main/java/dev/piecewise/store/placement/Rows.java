@@ -16,6 +16,8 @@ public final class Rows {
   /** On a founder's disk until its first start, when its chart cannot be out of date. */
   static final Bytes UNUSED = Bytes.of("unused");
 
+  static final Bytes ERAS = Bytes.of("eras");
+
   private static final Bytes MEMBERS = Bytes.of("m");
   private static final Bytes GROUPS = Bytes.of("g");
   private static final Bytes RECEIPTS = Bytes.of("r");
@@ -27,6 +29,17 @@ public final class Rows {
     chart.members().forEach(member -> rows.add(new Disk.Put(key(MEMBERS, member.id()), member)));
     chart.groups().forEach(group -> rows.add(new Disk.Put(key(GROUPS, group.id()), group)));
     return rows;
+  }
+
+  /** Deletes every entry of a chart but the directory's own, which any other chart overwrites. */
+  static List<Disk.Change> erasure() {
+    return Stream.of(MEMBERS, GROUPS)
+        .<Disk.Change>map(kind -> new Disk.DeleteRange(key(kind, 0), key(kind, Long.MAX_VALUE)))
+        .toList();
+  }
+
+  static Eras erasIn(List<Disk.Row> rows) {
+    return valuesIn(rows, Eras.class).stream().findAny().orElse(Eras.NONE);
   }
 
   static Bytes keyOf(Receipt receipt) {

@@ -3,9 +3,9 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.shard.Resharding;
@@ -18,6 +18,8 @@ import java.util.List;
 public final class Tenant implements Machine<Object> {
   /** What a tenant serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES = List.of(Tenancy.TENANT, Log.OWNER);
+
+  private boolean leaving;
 
   /** Each is created before the one that speaks to it first. */
   @Override
@@ -44,10 +46,18 @@ public final class Tenant implements Machine<Object> {
       }
       case Tenancy.Listed(long membersEpoch, List<Integer> hosts) ->
           context.send(context.self(Log.REPLICA), new Log.Listed(membersEpoch, hosts));
-      case Tenancy.Leave() -> context.send(context.self(Log.REPLICA), new Log.Retire());
+      case Tenancy.Leave(boolean abandoned) -> {
+        leaving = true;
+        context.send(context.self(Log.REPLICA), new Log.Retire(abandoned));
+      }
+      case Log.Estranged() -> tellHost(new Tenancy.Estranged(groupOf(context)), context);
+      case Log.Resumed(List<Origin> origins) -> {
+        if (!isShard(context) && !leaving) {
+          context.send(context.self(Post.DIRECTORY), new Post.Resumed(origins));
+        }
+      }
       case Log.Erased() -> {
-        Ref<?> self = context.self();
-        context.send(Tenancy.LANDLORD.at(self.node()), new Tenancy.Left(Group.idOf(self.name())));
+        tellHost(new Tenancy.Left(groupOf(context)), context);
         context.stop();
       }
       default -> throw new UnexpectedInput("a tenant does not take " + message);
@@ -55,6 +65,14 @@ public final class Tenant implements Machine<Object> {
   }
 
   private static boolean isShard(Context context) {
-    return Group.idOf(context.self().name()) != Group.DIRECTORY;
+    return groupOf(context) != Group.DIRECTORY;
+  }
+
+  private static int groupOf(Context context) {
+    return Group.idOf(context.self().name());
+  }
+
+  private static void tellHost(Tenancy.ToLandlord message, Context context) {
+    context.send(Tenancy.LANDLORD.at(context.self().node()), message);
   }
 }

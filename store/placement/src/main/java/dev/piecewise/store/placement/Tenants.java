@@ -22,6 +22,9 @@ final class Tenants {
   private final TreeSet<Integer> running = new TreeSet<>();
   private final TreeSet<Integer> leaving = new TreeSet<>();
 
+  /** Those surplus ones whose shards have since been heard to serve on other nodes. */
+  private final TreeSet<Integer> superseded = new TreeSet<>();
+
   /** What those running ones that are listed were last told. */
   private final TreeMap<Integer, Tenancy.Listed> listed = new TreeMap<>();
 
@@ -48,7 +51,9 @@ final class Tenants {
 
   /** The row to store along with a new chart. */
   Disk.Put reserve(Chart chart, int node) {
-    held.addAll(wantedOn(node, chart));
+    List<Integer> wanted = wantedOn(node, chart);
+    held.addAll(wanted);
+    wanted.forEach(superseded::remove);
     return row();
   }
 
@@ -62,8 +67,8 @@ final class Tenants {
       if (running.add(id)) {
         Ref<Tenancy.Notice> tenant = context.create(Tenancy.TENANT, Group.nameOf(id));
         context.send(tenant, new Tenancy.Routes(chart.map()));
-        Group group = chart.group(id).orElseThrow();
-        if (group.task().orElse(null) instanceof Group.Founding) {
+        Group group = chart.group(id).orElse(null);
+        if (group != null && group.task().orElse(null) instanceof Group.Founding) {
           context.send(tenant, new Tenancy.Found(group.members()));
         }
       }
@@ -84,10 +89,32 @@ final class Tenants {
 
   void evict(Chart chart, Context context) {
     List<Integer> wanted = wantedOn(context.self().node(), chart);
+    List<Integer> kept = kept(chart, context.self().node());
     for (int group : running) {
-      if (!wanted.contains(group) && leaving.add(group)) {
-        context.send(tenant(group, context), new Tenancy.Leave());
+      if (!wanted.contains(group) && !kept.contains(group)) {
+        dismiss(group, chart.group(group).isEmpty(), context);
       }
+    }
+  }
+
+  /** The surplus replicas of shards that may have lost all others, as far as this node knows. */
+  List<Integer> kept(Chart chart, int node) {
+    return chart.shards().stream()
+        .filter(shard -> !shard.hosts().contains(node))
+        .map(Group::id)
+        .filter(id -> running.contains(id) && !leaving.contains(id) && !superseded.contains(id))
+        .toList();
+  }
+
+  void supersede(int shard, Chart chart, int node) {
+    if (kept(chart, node).contains(shard)) {
+      superseded.add(shard);
+    }
+  }
+
+  void dismiss(int group, boolean abandoned, Context context) {
+    if (leaving.add(group)) {
+      context.send(tenant(group, context), new Tenancy.Leave(abandoned));
     }
   }
 
@@ -95,6 +122,7 @@ final class Tenants {
     Require.ofSender(leaving.remove(group), "a tenant leaves only when it is told to");
     running.remove(group);
     listed.remove(group);
+    superseded.remove(group);
     if (wantedOn(context.self().node(), chart).contains(group)) {
       context.mark("replica wanted again while leaving");
     } else {

@@ -90,7 +90,8 @@ final class DrivenDirectory {
         if (!dead.contains(member.id())) {
           long epoch = stuckAt.getOrDefault(member.id(), chart().epoch());
           reign.hear(
-              new Post.Report(member.id(), member.addresses(), epoch, epoch, Optional.empty()),
+              new Post.Report(
+                  member.id(), member.addresses(), epoch, epoch, Optional.empty(), List.of()),
               context);
         }
       }

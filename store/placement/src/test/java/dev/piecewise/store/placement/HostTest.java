@@ -49,7 +49,8 @@ class HostTest {
             PlacementSettings.production(60, Optional.empty()));
     Context context = context();
     host.start(context);
-    host.receive(new Post.News(chart.fingerprint(), chart, 0, Optional.empty()), context);
+    host.receive(
+        new Post.News(chart.fingerprint(), chart, 0, Optional.empty(), Eras.NONE), context);
     addressees.clear();
 
     host.remind(timers.getFirst(), context);

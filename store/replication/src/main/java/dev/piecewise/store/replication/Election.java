@@ -31,7 +31,9 @@ final class Election {
 
   private Phase phase = Phase.WAITING;
 
-  /** Whether some table has a command that this log lacks, though it is no obsolete log. */
+  /**
+   * Whether some replica has a committed command that this log lacks, though it is no obsolete log.
+   */
   private boolean contradicted;
 
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
@@ -210,6 +212,11 @@ final class Election {
       contradicted |= witness.floor().isReachedByMembersOf(log);
       return false;
     }
+    if (!self.isForced() && !witness.origin().map(log.history()::includes).orElse(true)) {
+      context.mark("log of another history");
+      contradicted = true;
+      return false;
+    }
     inFavour.put(witness.node(), witness);
     if (!self.isForced() && log.members().hasMajority(this::isRefilling)) {
       context.mark("too many logs lost");
@@ -227,8 +234,10 @@ final class Election {
     return isQuorum;
   }
 
+  /** A process that was replaced and has started again lacks all that its replacement promised. */
   private boolean isRefilling(int node) {
-    return inFavour.containsKey(node) && inFavour.get(node).refilling();
+    Witness witness = inFavour.get(node);
+    return witness != null && (witness.refilling() || log.lastMark().knowsElsewhere(witness));
   }
 
   /** Until its removal commits, a replica may have the only log that can win (§4.2.2). */

@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Origin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,7 +27,12 @@ public sealed interface Entry {
    * @param registrations the latest for each node, in order of node
    */
   record Mark(
-      long index, long term, long position, Membership members, List<Registration> registrations)
+      long index,
+      long term,
+      long position,
+      Membership members,
+      List<Registration> registrations,
+      History history)
       implements Entry {
     public Mark {
       registrations = List.copyOf(registrations);
@@ -42,11 +48,17 @@ public sealed interface Entry {
       for (Witness witness : witnesses) {
         if (lacks(witness)) {
           all.removeIf(each -> each.node() == witness.node());
-          all.add(new Registration(witness.node(), witness.incarnation(), index));
+          all.add(new Registration(witness.node(), witness.incarnation(), index, witness.place()));
         }
       }
       all.sort(Comparator.comparing(Registration::node));
-      return new Mark(index, term, position, members, all);
+      return new Mark(index, term, position, members, all, history);
+    }
+
+    /** This mark, as an origin that one start of a replica has written. */
+    Mark asOrigin(Witness author, boolean forced) {
+      var origin = new Origin(index, position, author.node(), author.incarnation(), forced);
+      return new Mark(index, term, position, members, registrations, history.then(origin));
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */
@@ -77,6 +89,12 @@ public sealed interface Entry {
     /** Whether a replica has been cleared, and no other has been registered for its node since. */
     boolean trusts(Witness witness) {
       return !witness.isSuspect() && witness.epoch() >= epochOf(witness.node());
+    }
+
+    /** Whether a replica that has just started is not where its node's last one was. */
+    boolean knowsElsewhere(Witness witness) {
+      Registration registration = registrationOf(witness.node());
+      return witness.isSuspect() && registration != null && registration.place() != witness.place();
     }
 
     /** Whether a replica was cleared once, but another has been registered for its node since. */

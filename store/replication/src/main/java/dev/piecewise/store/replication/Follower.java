@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.List;
 
@@ -14,6 +15,9 @@ final class Follower {
 
   /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
   private long verified;
+
+  /** From this index on, the two logs have different origins, whatever their terms say. */
+  private long fork;
 
   private long round;
   private long forgettable;
@@ -34,7 +38,11 @@ final class Follower {
   }
 
   void onAppend(Raft.Append append, Context context) {
-    if (!log.holds(append.previous())) {
+    fork = log.history().forkFrom(append.history());
+    if (log.holds(append.previous()) && isForeign(context)) {
+      refuse(Math.max(append.previous().index(), append.commit()), context);
+      return;
+    } else if (!holds(append.previous())) {
       reject(append.previous(), context);
       return;
     }
@@ -60,18 +68,49 @@ final class Follower {
    * The old log is given up only once the client durably holds what replaces it: it may be one of
    * the two copies of a committed entry.
    */
-  void onInstall(Mark base, Context context) {
-    if (!log.holds(base.point()) && client.hasSaved(base.position())) {
+  void onInstall(Mark base, History history, Context context) {
+    fork = log.history().forkFrom(history);
+    boolean replacesAll =
+        base.index() > log.lastIndex() && base.position() > log.positionAt(log.lastIndex());
+    if (!replacesAll && isForeign(context)) {
+      refuse(base.index(), context);
+      return;
+    }
+    if (!holds(base.point()) && client.hasSaved(base.position())) {
       log.restartFrom(base, context.disk());
+      fork = log.history().forkFrom(history);
       context.mark("snapshot installed");
     }
-    if (log.holds(base.point())) {
+    if (holds(base.point())) {
       verify(base.index(), context);
       log.commitUpTo(base.index());
     } else {
       client.fetch(leader, base.position(), context);
     }
     acknowledge(context);
+  }
+
+  private boolean holds(Point point) {
+    return point.index() < fork && log.holds(point);
+  }
+
+  /** Whether entries from the fork on were committed in their own history, or have been applied. */
+  private boolean isForeign(Context context) {
+    if (fork > log.lastIndex()) {
+      return false;
+    }
+    Floor floor = self.floor();
+    return fork <= log.commitIndex()
+        || log.lastCommittedOrigin().filter(origin -> origin.index() >= fork).isPresent()
+        || (floor.stamp() != Log.NO_STAMP
+            && floor.position() > log.positionAt(fork - 1)
+            && floor.isHeldBy(log, context.disk()));
+  }
+
+  /** A registration in the other history means nothing in this one. */
+  private void refuse(long index, Context context) {
+    context.mark("leader of another history");
+    self.send(leader, new Raft.Foreign(self.term(), self.witness().asSuspect(), index), context);
   }
 
   void acknowledge(Context context) {
@@ -97,7 +136,7 @@ final class Follower {
     for (int i = 0; i < entries.size(); i++) {
       long before = point.index();
       point = entries.get(i) instanceof Mark mark ? mark.point() : point.next();
-      if (!log.holds(point)) {
+      if (!holds(point)) {
         Require.that(before >= verified, "a leader never changes its own log");
         if (before < log.lastIndex()) {
           context.mark("entries overwritten");
@@ -114,7 +153,8 @@ final class Follower {
   }
 
   private void reject(Point missing, Context context) {
-    long hint = log.lastCandidateMatch(new Point(missing.index() - 1, missing.term()));
+    long below = log.holds(missing) ? fork : missing.index();
+    long hint = log.lastCandidateMatch(new Point(below - 1, missing.term()));
     var reply = new Raft.Rejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
     self.send(leader, reply, context);
   }

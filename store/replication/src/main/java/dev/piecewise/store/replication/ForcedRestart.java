@@ -56,7 +56,9 @@ final class ForcedRestart {
         Membership.of(request.members())
             .since(self.floor().membersEpoch())
             .since(log.members().epoch());
-    var target = new Mark(start, start, start, members, log.lastMark().registrations());
+    Mark target =
+        new Mark(start, start, start, members, log.lastMark().registrations(), log.history())
+            .asOrigin(self.witness(), true);
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);
     context.disk().sync(Reminder.Plain.RESTART_SYNCED);

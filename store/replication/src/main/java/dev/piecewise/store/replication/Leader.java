@@ -9,6 +9,7 @@ import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Leads for one term: appends, commits, confirms its reign, and clears suspects. */
 final class Leader {
@@ -50,7 +51,11 @@ final class Leader {
         .forEach(voter -> peers.at(voter.node()).meet(voter, context.disk()));
     var present = new ArrayList<>(voters);
     present.add(self.witness());
-    append(nextMark(log.members()).registering(present), context);
+    Mark opening = nextMark(log.members()).registering(present);
+    IntPredicate keptRunning =
+        node -> voters.stream().anyMatch(voter -> voter.node() == node && !voter.isSuspect());
+    boolean isOrigin = !log.members().isQuorum(keptRunning, keptRunning);
+    append(isOrigin ? opening.asOrigin(self.witness(), false) : opening, context);
     context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
   }
 
@@ -149,11 +154,25 @@ final class Leader {
       append(nextMark(log.members()).registering(List.of(reply.from())), context);
     }
     pump(peer, news(), context);
+    if (peer.mayBeDisowned() && goesOnWithout(peer)) {
+      peer.disown(context);
+    }
     long concluded = log.commitIndex() + roundConfirmed;
     advance(context);
     if (log.commitIndex() + roundConfirmed > concluded && understudy.onDecisive(peer, context)) {
       pump(context);
     }
+  }
+
+  /**
+   * Whether this log is the group's, although a peer has commands that it lacks. An entry that was
+   * written since that peer started has committed, or lacks only the peer's own acknowledgement. A
+   * table that is ahead gets no such benefit: it may be the last copy of this very history.
+   */
+  private boolean goesOnWithout(Peer peer) {
+    long registered = Math.max(openingIndex, log.lastMark().epochOf(peer.node()));
+    return log.commitIndex() >= registered
+        || (peer.isForeign() && peers.allButOneHold(peer.node(), registered));
   }
 
   /**
@@ -267,7 +286,12 @@ final class Leader {
   private Mark nextMark(Membership members) {
     long last = log.lastIndex();
     return new Mark(
-        last + 1, self.term(), log.positionAt(last), members, log.lastMark().registrations());
+        last + 1,
+        self.term(),
+        log.positionAt(last),
+        members,
+        log.lastMark().registrations(),
+        log.history());
   }
 
   private void append(Mark mark, Context context) {

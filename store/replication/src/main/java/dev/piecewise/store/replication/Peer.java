@@ -30,6 +30,9 @@ final class Peer {
   /** Whether this log held that incarnation's floor when it first heard of it. */
   private boolean holdsItsFloor = true;
 
+  /** Whether that incarnation has said that it holds another history. */
+  private boolean foreign;
+
   /** The registration by which this leader has cleared that incarnation, until it knows. */
   private Registration cleared;
 
@@ -80,7 +83,25 @@ final class Peer {
 
   /** Whether it knows of a commit that this log lacks, so that no quorum may include it. */
   boolean objects() {
-    return witness != null && !(holdsItsFloor && witness.floor().isReachedByMembersOf(log));
+    return witness != null
+        && (foreign || !(holdsItsFloor && witness.floor().isReachedByMembersOf(log)));
+  }
+
+  boolean isForeign() {
+    return foreign;
+  }
+
+  /** Whether it holds commands that this log lacks, and this log has an entry that registers it. */
+  boolean mayBeDisowned() {
+    return witness != null
+        && (foreign || !holdsItsFloor)
+        && witness.floor().isReachedByMembersOf(log)
+        && log.lastMark().registers(witness);
+  }
+
+  void disown(Context context) {
+    context.mark("replica disowned");
+    self.send(node, new Raft.Disown(self.term(), witness.incarnation()), context);
   }
 
   boolean isRefilling() {
@@ -118,6 +139,7 @@ final class Peer {
     witness = from;
     pipeline.onRestart();
     roundAnswered = 0;
+    foreign = false;
     cleared = null;
   }
 
@@ -145,6 +167,10 @@ final class Peer {
             "a follower acknowledges only what this leader has sent");
         pipeline.onAppended(appended.matched());
         roundAnswered = Math.max(roundAnswered, appended.round());
+      }
+      case Raft.Foreign _ -> {
+        foreign = true;
+        pipeline.startProbing();
       }
       case Raft.Rejected rejected -> {
         if (pipeline.onRejected(rejected)) {
@@ -194,7 +220,8 @@ final class Peer {
   void ping(News news, Context context) {
     if (pipeline.needsSnapshot()) {
       pipeline.startProbing();
-      self.send(node, new Raft.Install(self.term(), self.node(), log.base()), context);
+      self.send(
+          node, new Raft.Install(self.term(), self.node(), log.base(), log.history()), context);
     } else {
       append(pipeline.previous(), List.of(), news, context);
     }
@@ -211,7 +238,8 @@ final class Peer {
             log.commitIndex(),
             news.forgettable(),
             roundSent,
-            Optional.ofNullable(cleared));
+            Optional.ofNullable(cleared),
+            log.history().forHolderOf(matched()));
     self.send(node, append, context);
   }
 }

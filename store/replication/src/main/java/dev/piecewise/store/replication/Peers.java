@@ -73,6 +73,17 @@ final class Peers {
     return node == self.node() ? log.isRefilling() : at(node).isRefilling();
   }
 
+  /** Whether every member but one counts, and durably holds the log up to an index. */
+  boolean allButOneHold(int spared, long index) {
+    return log.members().everyone().stream()
+        .filter(node -> node != spared)
+        .allMatch(
+            node ->
+                !isExcluded(node)
+                    && !isRefilling(node)
+                    && (node == self.node() ? log.durableIndex() : at(node).matched()) >= index);
+  }
+
   boolean hasReachableQuorumWithout(int spared) {
     return reachedByQuorum(1, peer -> peer.node() != spared && peer.isReachable() ? 1 : 0) > 0;
   }

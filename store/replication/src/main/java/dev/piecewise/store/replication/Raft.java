@@ -40,6 +40,7 @@ public final class Raft {
    * @param forgettable no replica that the leader waits for needs the entries up to this index
    * @param round the latest request to confirm the reign, to be echoed
    * @param cleared the registration of the receiver, once that has committed and until it knows
+   * @param history the leader's, or as much of it as the receiver may lack
    */
   public record Append(
       long term,
@@ -49,11 +50,16 @@ public final class Raft {
       long commit,
       long forgettable,
       long round,
-      Optional<Registration> cleared)
+      Optional<Registration> cleared,
+      History history)
       implements Message {}
 
   /** The leader's log starts after {@code base}, and the receiver seems to be behind that. */
-  public record Install(long term, int leader, Entry.Mark base) implements Message {}
+  public record Install(long term, int leader, Entry.Mark base, History history)
+      implements Message {}
+
+  /** The log has gone on without this start of the receiver, which holds another history. */
+  public record Disown(long term, long incarnation) implements Message {}
 
   /** A follower's answer to its leader. */
   public sealed interface Reply extends Message {
@@ -72,6 +78,9 @@ public final class Raft {
       return matched;
     }
   }
+
+  /** The follower has committed entries of another history, and can take none of this one. */
+  public record Foreign(long term, Witness from, long index) implements Reply {}
 
   /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
   public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}

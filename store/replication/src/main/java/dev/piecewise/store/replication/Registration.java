@@ -7,8 +7,9 @@ package dev.piecewise.store.replication;
  * registration and that has committed.
  *
  * @param epoch the index of the entry that registered it, which serves as a fencing token
+ * @param place see {@link Witness#place}
  */
-public record Registration(int node, long incarnation, long epoch) {
+public record Registration(int node, long incarnation, long epoch, long place) {
   /** The epoch of a replica that has not been cleared since it started. */
   static final long NO_EPOCH = 0;
 }

@@ -18,7 +18,8 @@ import java.util.List;
  */
 public final class Replica implements Machine<Object> {
   private final ReplicationSettings settings;
-  private final boolean listedFromTheStart;
+  private final long place;
+  private final boolean hasOwner;
   private Standing self;
   private StoredLog log;
   private Delivery client;
@@ -29,24 +30,30 @@ public final class Replica implements Machine<Object> {
   private Follower follower;
 
   /** From {@link Log.Retire} on, it only waits to be erased. */
-  private boolean retiring;
+  private Log.Retire retirement;
 
   /** Null unless a forced restart is under way. It then has no role, and hears no peer. */
   private ForcedRestart restart;
 
   /** A replica whose owner sends {@link Log.Listed}. */
   public Replica(ReplicationSettings settings) {
-    this(settings, false);
+    this(settings, StoredLog.ANYWHERE);
   }
 
-  private Replica(ReplicationSettings settings, boolean listedFromTheStart) {
+  /** The same, at a {@linkplain Witness#place place} that a copy of its disk would not have. */
+  public Replica(ReplicationSettings settings, long place) {
+    this(settings, place, true);
+  }
+
+  private Replica(ReplicationSettings settings, long place, boolean hasOwner) {
     this.settings = settings;
-    this.listedFromTheStart = listedFromTheStart;
+    this.place = place;
+    this.hasOwner = hasOwner;
   }
 
   /** A replica with no owner. Every damaged disk then counts, even that of a former member. */
   public static Replica withoutOwner(ReplicationSettings settings) {
-    return new Replica(settings, true);
+    return new Replica(settings, StoredLog.ANYWHERE, false);
   }
 
   /** Until it has, it knows nothing, and the other accessors must not be called. */
@@ -63,12 +70,15 @@ public final class Replica implements Machine<Object> {
         leader != null ? self.node() : followed(),
         self.isTrusted(),
         log.isRefilling(),
+        log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
         !client.isWhole(),
         restart != null,
         log.members(),
         log.lastMark().registrations(),
+        log.history(),
+        self.witness().origin(),
         log.base().index(),
         log.commitIndex(),
         log.durableIndex(),
@@ -100,9 +110,9 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-    log = new StoredLog(context.disk());
+    log = new StoredLog(place, context.disk());
     self = new Standing(log, context);
-    if (listedFromTheStart) {
+    if (!hasOwner) {
       self.becomeListed(new Log.Listed(0, List.of()));
     }
     client = new Delivery(settings, log);
@@ -115,7 +125,7 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
-    if (retiring || message instanceof Log.Retire) {
+    if (retirement != null || message instanceof Log.Retire) {
       retire(message, context);
       return;
     }
@@ -130,7 +140,7 @@ public final class Replica implements Machine<Object> {
 
   @Override
   public void remind(Object reminder, Context context) {
-    if (retiring) {
+    if (retirement != null) {
       retire(reminder, context);
       return;
     }
@@ -215,11 +225,11 @@ public final class Replica implements Machine<Object> {
   }
 
   private void retire(Object input, Context context) {
-    if (!retiring) {
-      retiring = true;
+    if (retirement == null) {
+      retirement = (Log.Retire) input;
       context.send(context.self(Log.CLIENT), new Log.Closing());
     } else if (input instanceof Log.Closed) {
-      log.erase(context.disk());
+      log.erase(retirement.abandoned(), context.disk());
       context.disk().sync(Plain.ERASED);
     } else if (input.equals(Plain.ERASED)) {
       context.send(context.self(Log.OWNER), new Log.Erased());
@@ -237,7 +247,12 @@ public final class Replica implements Machine<Object> {
       case Raft.Install install -> {
         if (follow(install.term(), install.leader(), true, context)) {
           client.follow(install.leader(), context);
-          follower.onInstall(install.base(), context);
+          follower.onInstall(install.base(), install.history(), context);
+        }
+      }
+      case Raft.Disown(long term, long incarnation) -> {
+        if (hasOwner && term == self.term() && incarnation == self.incarnation()) {
+          context.send(context.self(Log.OWNER), new Log.Estranged());
         }
       }
       case Raft.Reply reply -> {
@@ -332,6 +347,9 @@ public final class Replica implements Machine<Object> {
       context.mark("elected");
       leader = new Leader(settings, self, log, client);
       leader.begin(voters, context);
+      if (hasOwner && log.history().origins().size() > 1) {
+        context.send(context.self(Log.OWNER), new Log.Resumed(log.history().origins()));
+      }
     }
   }
 

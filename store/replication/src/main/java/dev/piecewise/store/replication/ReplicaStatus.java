@@ -1,6 +1,8 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Origin;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A replica's own view of itself, for operators and for checks.
@@ -10,12 +12,14 @@ import java.util.List;
  * @param leader the node that it takes for the leader, which may be its own, or {@code Log.NOBODY}
  * @param trusted false from each start until it has caught up and counts again, and once it knows
  *     that it is fenced
- * @param refilling whether it began with no log, and has not caught up since
+ * @param refilling whether it began with no log or on a copy of one, and has not caught up since
+ * @param copied whether it was the second
  * @param belowFloor whether its table or the topology shows that its log lacks a commit
- * @param contradicted whether, since it last had a leader, it has met a table with a command that
- *     its log lacks
+ * @param contradicted whether, since it last had a leader, it has met a replica with a committed
+ *     command that its log lacks
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
+ * @param origin the last of its history that it holds others to
  * @param baseIndex the entries up to here are forgotten
  * @param forgotten the position at {@code baseIndex}
  * @param applied the position that its client has been given
@@ -29,12 +33,15 @@ public record ReplicaStatus(
     int leader,
     boolean trusted,
     boolean refilling,
+    boolean copied,
     boolean belowFloor,
     boolean contradicted,
     boolean fetching,
     boolean forcing,
     Membership members,
     List<Registration> registrations,
+    History history,
+    Optional<Origin> origin,
     long baseIndex,
     long commitIndex,
     long durableIndex,

@@ -37,7 +37,7 @@ public final class Replication {
    * would have if a first leader had committed one command, and all had saved and forgotten it.
    */
   public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
-    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of());
+    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of(), History.NONE);
     return Map.of(StoredLog.BASE, base, Standing.TERM, base.term());
   }
 

@@ -4,7 +4,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Origin;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -70,7 +72,12 @@ final class Standing {
   }
 
   Witness witness() {
-    return new Witness(node, incarnation, epoch, isListed(), log.isRefilling(), floor());
+    Floor floor = floor();
+    // What a log has committed since the topology left it behind binds nobody.
+    Optional<Origin> origin =
+        floor.isReachedByMembersOf(log) ? log.lastCommittedOrigin() : Optional.empty();
+    return new Witness(
+        node, incarnation, epoch, isListed(), log.isRefilling(), floor, log.place(), origin);
   }
 
   /** Once it has been cleared, its log holds all that its client held. */

@@ -3,11 +3,13 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -21,6 +23,10 @@ final class StoredLog {
   static final Bytes BASE = Bytes.of("base");
   private static final Bytes FLOOR = Bytes.of("floor");
   private static final Bytes REFILLING = Bytes.of("refilling");
+  private static final Bytes PLACE = Bytes.of("place");
+
+  /** The place of a replica whose disk is never copied. */
+  static final long ANYWHERE = 0;
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
   private final TreeMap<Long, Mark> marks = new TreeMap<>();
@@ -50,12 +56,21 @@ final class StoredLog {
    */
   private boolean refilling;
 
+  private final long place;
+
+  /**
+   * Whether this log was last cleared at another place. The original may have gone on, or may still
+   * be running, so a copy proves no more than a log that is refilling.
+   */
+  private boolean copied;
+
   private boolean refillEnding;
   private long last;
   private long durable;
   private long commit;
 
-  StoredLog(Disk disk) {
+  StoredLog(long place, Disk disk) {
+    this.place = place;
     base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
     marks.put(base.index(), base);
     for (var row : disk.scan(key(MARKS, 0), key(MARKS, Long.MAX_VALUE), Integer.MAX_VALUE)) {
@@ -67,6 +82,12 @@ final class StoredLog {
     sizes = new EntrySizes(disk);
     floor = (Point) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
+    if (disk.get(PLACE) instanceof Long before) {
+      copied = before != place && !isBlank();
+    }
+    if (!copied && place != ANYWHERE) {
+      disk.put(PLACE, place);
+    }
     durable = last;
     commit = base.index();
   }
@@ -95,7 +116,7 @@ final class StoredLog {
   }
 
   private static Mark origin(Membership members) {
-    return new Mark(0, 0, 0, members, List.of());
+    return new Mark(0, 0, 0, members, List.of(), History.NONE);
   }
 
   /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
@@ -115,7 +136,15 @@ final class StoredLog {
   }
 
   boolean isRefilling() {
-    return refilling;
+    return refilling || copied;
+  }
+
+  boolean isCopied() {
+    return copied && !refilling;
+  }
+
+  long place() {
+    return place;
   }
 
   /** Starts to note durably that the log lacks nothing, unless that is under way. */
@@ -123,12 +152,16 @@ final class StoredLog {
     if (!refillEnding) {
       refillEnding = true;
       disk.write(List.of(new Disk.Delete(REFILLING)));
+      if (copied) {
+        disk.put(PLACE, place);
+      }
       disk.sync(done);
     }
   }
 
   void onRefilled() {
     refilling = false;
+    copied = false;
   }
 
   /** The start of any write that adds to the log. */
@@ -144,7 +177,7 @@ final class StoredLog {
    * Leaves only a note of where the log ended. A member that missed its own removal still counts on
    * the votes of this node, which may be given a replica again.
    */
-  void erase(Disk disk) {
+  void erase(boolean abandoned, Disk disk) {
     disk.write(
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
@@ -153,12 +186,16 @@ final class StoredLog {
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
             new Disk.Delete(ForcedRestart.TARGET),
-            new Disk.Put(FLOOR, furthest())));
+            abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
   }
 
-  /** The last entry that it holds, or held before it was erased. A candidate must match this. */
+  /**
+   * The last entry that it holds, or held before it was erased and not yet refilled. A candidate
+   * must match this.
+   */
   Point furthest() {
-    return floor != null && floor.compareTo(pointAt(last)) > 0 ? floor : pointAt(last);
+    boolean isBehind = refilling && floor != null && floor.compareTo(pointAt(last)) > 0;
+    return isBehind ? floor : pointAt(last);
   }
 
   Mark base() {
@@ -172,6 +209,14 @@ final class StoredLog {
   /** Members take effect when they are appended, not when they commit (§4.1). */
   Membership members() {
     return lastMark().members();
+  }
+
+  History history() {
+    return lastMark.history();
+  }
+
+  Optional<Origin> lastCommittedOrigin() {
+    return history().lastCommitted(base.index(), positionAt(last));
   }
 
   EntrySizes sizes() {
@@ -298,7 +343,13 @@ final class StoredLog {
     Require.that(index <= commit, "only committed entries are forgotten");
     Mark before = markAt(index);
     var summary =
-        new Mark(index, before.term(), position, before.members(), before.registrations());
+        new Mark(
+            index,
+            before.term(),
+            position,
+            before.members(),
+            before.registrations(),
+            before.history());
     rebase(summary, new ArrayList<>(), disk);
   }
 

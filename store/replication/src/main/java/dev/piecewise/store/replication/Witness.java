@@ -1,5 +1,8 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Origin;
+import java.util.Optional;
+
 /**
  * Who vouches for a vote or an acknowledgement: one start of one replica.
  *
@@ -7,12 +10,26 @@ package dev.piecewise.store.replication;
  *     suspect, whose disk may have lost what it promised
  * @param listed whether the topology is known to list it still (see {@code Log.Listed}), and its
  *     client has opened. Only then is its floor known
- * @param refilling whether it began with no log, and has not been cleared since
+ * @param refilling whether it began with no log or on a copy of one, and has not been cleared since
+ * @param place names its disk and its address, which a copy or a replacement does not keep
+ * @param origin the last that its log shows to be committed. It votes in vain for another history
  */
 public record Witness(
-    int node, long incarnation, long epoch, boolean listed, boolean refilling, Floor floor) {
+    int node,
+    long incarnation,
+    long epoch,
+    boolean listed,
+    boolean refilling,
+    Floor floor,
+    long place,
+    Optional<Origin> origin) {
   boolean isSuspect() {
     return epoch == Registration.NO_EPOCH;
+  }
+
+  Witness asSuspect() {
+    return new Witness(
+        node, incarnation, Registration.NO_EPOCH, listed, refilling, floor, place, origin);
   }
 
   @Override

@@ -40,7 +40,7 @@ class ForeignLogTest {
     rows.put(Standing.TERM, 1L);
     rows.put(
         Bytes.of("m").concat(Bytes.ofLong(1)),
-        new Entry.Mark(1, 1, 0, Membership.of(MEMBERS), List.of()));
+        new Entry.Mark(1, 1, 0, Membership.of(MEMBERS), List.of(), History.NONE));
     rows.put(Bytes.of("c").concat(Bytes.ofLong(2)), new Entry.Command(command));
     return rows;
   }

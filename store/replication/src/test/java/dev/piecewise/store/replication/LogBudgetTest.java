@@ -64,7 +64,7 @@ class LogBudgetTest {
     laggard.cutOff = true;
     leader.propose(COMMAND, 30);
 
-    var log = new StoredLog(leader);
+    var log = new StoredLog(StoredLog.ANYWHERE, leader);
     assertThat(log.sizes().between(log.base().index(), log.lastIndex()) / MEBIBYTE).isEqualTo(30);
   }
 

@@ -24,7 +24,7 @@ public final class Log {
   public static final Interface<Notice> CLIENT = Interface.of("log client", Notice.class);
 
   /** Whoever created a replica, under the same node and name. It may found and retire it. */
-  public static final Interface<Erased> OWNER = Interface.of("log owner", Erased.class);
+  public static final Interface<ToOwner> OWNER = Interface.of("log owner", ToOwner.class);
 
   /** In {@link Follow}: no leader is known. */
   public static final int NOBODY = -1;
@@ -137,8 +137,11 @@ public final class Log {
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
    * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
    * left on a local link when the name is used again.
+   *
+   * @param abandoned its entries are of an abandoned history, so it keeps no note of where they
+   *     ended
    */
-  public record Retire() implements Request {}
+  public record Retire(boolean abandoned) implements Request {}
 
   /**
    * From an operator, when the log has lost its quorum for good: start it anew from what this
@@ -161,8 +164,24 @@ public final class Log {
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
 
-  /** To the owner: the replica has been retired. */
-  public record Erased() {}
+  /** From a replica to its owner. */
+  public sealed interface ToOwner {}
+
+  /** The replica has been retired. */
+  public record Erased() implements ToOwner {}
+
+  /**
+   * The replica holds commands of a history that its log has abandoned, and the log does not need
+   * it. It cannot catch up until it has been retired and created anew.
+   */
+  public record Estranged() implements ToOwner {}
+
+  /** The replica leads a log that has gone on from disks alone since its first election. */
+  public record Resumed(List<Origin> origins) implements ToOwner {
+    public Resumed {
+      origins = List.copyOf(origins);
+    }
+  }
 
   /** From a replica to its client. */
   public sealed interface Notice {}

@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class Tenancy {
   public static final Interface<Notice> TENANT = Interface.of("tenant", Notice.class);
-  public static final Interface<Left> LANDLORD = Interface.of("landlord", Left.class);
+  public static final Interface<ToLandlord> LANDLORD = Interface.of("landlord", ToLandlord.class);
 
   private Tenancy() {}
 
@@ -41,9 +41,19 @@ public final class Tenancy {
   /** Where the shards are now. */
   public record Routes(ShardMap map) implements Notice {}
 
-  /** The group does not need this replica. Nothing more is sent until it has {@link Left}. */
-  public record Leave() implements Notice {}
+  /**
+   * The group does not need this replica. Nothing more is sent until it has {@link Left}.
+   *
+   * @param abandoned it is of a history that the cluster has given up
+   */
+  public record Leave(boolean abandoned) implements Notice {}
+
+  /** From a tenant. */
+  public sealed interface ToLandlord {}
+
+  /** The group's leader has found that this replica is of an abandoned history. */
+  public record Estranged(int group) implements ToLandlord {}
 
   /** The replica is durably erased and its machines have stopped, so they may be made anew. */
-  public record Left(int group) {}
+  public record Left(int group) implements ToLandlord {}
 }

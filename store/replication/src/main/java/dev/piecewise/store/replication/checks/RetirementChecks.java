@@ -174,7 +174,7 @@ final class RetirementChecks {
 
     private void retire(ModelContext step) {
       retired = true;
-      List.of(1, 2).forEach(node -> send(node, new Log.Retire(), step));
+      List.of(1, 2).forEach(node -> send(node, new Log.Retire(false), step));
     }
 
     private void bringBack(ModelContext step) {

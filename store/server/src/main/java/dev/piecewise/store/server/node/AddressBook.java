@@ -32,6 +32,9 @@ final class AddressBook implements Machine<Chart> {
 
     /** This node itself has been removed. */
     void removed();
+
+    /** The charts that came before the last one were of another history. */
+    void abandoned();
   }
 
   /** A host's name may have to be looked up, which would block an event loop. */
@@ -61,6 +64,8 @@ final class AddressBook implements Machine<Chart> {
   public void receive(Chart chart, Context context) {
     if (chart.isRemoved(context.self().node())) {
       listener.removed();
+    } else if (previous != null && !chart.descendsFrom(previous)) {
+      listener.abandoned();
     }
     listener.exclude(chart::isRemoved);
     // A removed node is dialled, so that it can be told, until its address is another's.

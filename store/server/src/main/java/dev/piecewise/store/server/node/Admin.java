@@ -182,7 +182,7 @@ final class Admin implements AutoCloseable {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
     if (log.refilling()) {
-      return State.NO_LOG;
+      return log.copied() ? State.COPIED_LOG : State.NO_LOG;
     } else if (isOld) {
       return State.OLD_LOG;
     }

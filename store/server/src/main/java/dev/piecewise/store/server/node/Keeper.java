@@ -75,7 +75,9 @@ public final class Keeper {
   }
 
   private static boolean mayPass(Throwable failure) {
-    return failure instanceof Provoked || DiskFault.behind(failure).isPresent();
+    return failure instanceof Provoked
+        || failure instanceof HistoryAbandoned
+        || DiskFault.behind(failure).isPresent();
   }
 
   private Throwable awaitFailure() throws InterruptedException {
@@ -85,6 +87,9 @@ public final class Keeper {
         // Success, so that a service manager which restarts failures leaves the node stopped.
         log.warn(failure.getMessage());
         Runtime.getRuntime().halt(0);
+      } else if (failure instanceof HistoryAbandoned) {
+        log.warn(failure.getMessage());
+        return failure;
       } else if (failure != null) {
         return failure;
       }

@@ -70,6 +70,8 @@ public record NodeReport(
        * It has no log, or only part of one: its disk was lost or damaged, or the replica is new.
        */
       NO_LOG,
+      /** Its folder is a copy, or its node has a new address, and no leader has yet cleared it. */
+      COPIED_LOG,
       /** Its own table, or the topology, shows that its log lacks a commit. */
       OLD_LOG,
       /** It has started on a log that may be an old one, and no leader has yet cleared it. */

@@ -70,9 +70,14 @@ public final class StoreNode implements AutoCloseable {
         Node.open(
             settings,
             Wiring.codec(),
-            wiring.bindings(provenance, foundingConfirmed, membership(settings)));
+            wiring.bindings(provenance, foundingConfirmed, membership(settings), this::place));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
+  }
+
+  /** A clone of a whole disk passes for the same folder, but it needs an address of its own. */
+  private long place() {
+    return node.place() + config.node(node.id()).addresses().peer().hashCode();
   }
 
   private AddressBook.Listener membership(NodeSettings settings) {
@@ -90,6 +95,11 @@ public final class StoreNode implements AutoCloseable {
       @Override
       public void removed() {
         settings.onFailure().accept(new NodeRemoved(node.id()));
+      }
+
+      @Override
+      public void abandoned() {
+        settings.onFailure().accept(new HistoryAbandoned());
       }
     };
   }

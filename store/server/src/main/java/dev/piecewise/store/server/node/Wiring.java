@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -95,14 +96,19 @@ final class Wiring {
   }
 
   List<Binding> bindings(
-      Provenance provenance, boolean foundingConfirmed, AddressBook.Listener membership) {
+      Provenance provenance,
+      boolean foundingConfirmed,
+      AddressBook.Listener membership,
+      LongSupplier place) {
     PlacementSettings placement = config.tuning().placement();
     var log = ReplicationSettings.standard();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
     var participant = dev.piecewise.store.participant.Settings.production(config.retention());
     var coordinator = Settings.production().withRetention(config.retention());
     return List.of(
-        bind(Replication.INTERFACES, self -> new Replica(log.staggered(Group.idOf(self.name()))))
+        bind(
+                Replication.INTERFACES,
+                self -> new Replica(log.staggered(Group.idOf(self.name())), place.getAsLong()))
             .drawingOn(
                 Map.of(
                     Replication.KEPT_LOG, memory.keptLog, Replication.REPLAY_MEMORY, memory.replay))

@@ -142,7 +142,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       }
       case Log.Listed _ -> {}
       case Log.ForceRestart _ -> throw new UnexpectedInput("no promise spans a forced restart");
-      case Log.Retire() -> replica.retiring = true;
+      case Log.Retire _ -> replica.retiring = true;
       case Log.Closed() -> {
         Require.ofSender(replica.closing, "Closed answers Closing");
         replica.erasing = true;

@@ -1,0 +1,72 @@
+package dev.piecewise.runtime;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.piecewise.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Tells a data folder from a copy of it. The folder has an empty marker, whose name holds a random
+ * number and the marker's own inode and time of birth. A copy keeps the name but not those two, and
+ * so gets a new number. Each start replaces the marker, so that a backup which is copied over the
+ * folder shows too. A snapshot of a whole file system does not.
+ */
+final class Place {
+  private static final String PREFIX = "place-";
+  private static final String DRAFT = "place.draft";
+  private static final int DIGITS = 16;
+
+  private Place() {}
+
+  /** The number of a folder that this process has locked. */
+  static long of(Path folder) throws IOException {
+    List<Path> markers;
+    try (Stream<Path> files = Files.list(folder)) {
+      markers = files.filter(file -> name(file).matches(PREFIX + "[0-9a-f]{16}-.*")).toList();
+    }
+    long number = markers.isEmpty() ? 0 : numberOf(markers.getFirst());
+    boolean isOriginal = !markers.isEmpty();
+    for (Path marker : markers) {
+      isOriginal &= name(marker).equals(nameFor(number, marker));
+    }
+    number = isOriginal ? number : new SecureRandom().nextLong();
+    Path draft = folder.resolve(DRAFT);
+    Files.deleteIfExists(draft);
+    Files.createFile(draft);
+    Files.move(draft, folder.resolve(nameFor(number, draft)), ATOMIC_MOVE);
+    Folders.force(folder);
+    for (Path marker : markers) {
+      Files.delete(marker);
+    }
+    Folders.force(folder);
+    return number;
+  }
+
+  private static long numberOf(Path marker) {
+    return HexFormat.fromHexDigitsToLong(name(marker), PREFIX.length(), PREFIX.length() + DIGITS);
+  }
+
+  /** The device is left out, since its number may change when the machine boots. */
+  private static String nameFor(long number, Path file) throws IOException {
+    Instant born = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant();
+    return "%s%016x-%s-%s.%s"
+        .formatted(
+            PREFIX,
+            number,
+            Files.getAttribute(file, "unix:ino"),
+            born.getEpochSecond(),
+            born.getNano());
+  }
+
+  private static String name(Path file) {
+    return file.getFileName().toString();
+  }
+}

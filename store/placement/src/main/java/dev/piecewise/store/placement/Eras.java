@@ -1,0 +1,64 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.placement.Chart;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Names the history of a chart, since epochs order only the charts of one history. The directory
+ * begins an era after each {@link Origin} of its own log, once every node that may hold replicas
+ * has shown that it has no later chart. A later chart that turns up afterwards and lacks that era
+ * is from a history which was abandoned, as when the cluster was put back to a backup.
+ *
+ * @param eras the latest, oldest first
+ */
+public record Eras(List<Era> eras) {
+  public static final Eras NONE = new Eras(List.of());
+
+  private static final int MOST_ERAS = 16;
+
+  /**
+   * One era.
+   *
+   * @param nodes how many nodes the directory knew of when it began
+   * @param forced whether an operator had restarted the directory's log since the era before
+   */
+  public record Era(Origin origin, int nodes, boolean forced) {}
+
+  public Eras {
+    eras = List.copyOf(eras);
+  }
+
+  /** These eras, and one for the last of the log's origins unless it has one. */
+  Eras naming(List<Origin> origins, Chart chart) {
+    List<Origin> unnamed =
+        origins.reversed().stream()
+            .takeWhile(origin -> eras.stream().noneMatch(era -> era.origin().equals(origin)))
+            .toList();
+    if (unnamed.isEmpty()) {
+      return this;
+    }
+    boolean forced = unnamed.stream().anyMatch(Origin::forced);
+    var era = new Era(unnamed.getFirst(), chart.members().size(), forced);
+    int dropped = eras.size() < MOST_ERAS ? 0 : 1;
+    return new Eras(Stream.concat(eras.stream().skip(dropped), Stream.of(era)).toList());
+  }
+
+  /** Whether this history is the other one, or has gone on from it. */
+  boolean includes(Eras other) {
+    return other.eras.isEmpty() || eras.contains(other.eras.getLast());
+  }
+
+  /**
+   * Whether a chart of the other history may follow one of this. Nodes that all went back to old
+   * disks begin an era without knowing it, while the cluster may live on at nodes that joined
+   * later. So only an operator's era holds against a chart with nodes that it never asked.
+   */
+  boolean yieldsTo(Eras other, Chart theirs) {
+    return other.includes(this)
+        || eras.reversed().stream()
+            .takeWhile(era -> !other.eras.contains(era))
+            .allMatch(era -> !era.forced() && era.nodes() < theirs.members().size());
+  }
+}

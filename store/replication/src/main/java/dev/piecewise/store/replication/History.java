@@ -1,0 +1,65 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.store.contracts.log.Origin;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The latest origins of a log, oldest first. An index and a term name an entry only among logs that
+ * have the same origins up to there.
+ */
+public record History(List<Origin> origins) {
+  static final History NONE = new History(List.of());
+
+  private static final int MOST_ORIGINS = 64;
+
+  public History {
+    origins = List.copyOf(origins);
+  }
+
+  History then(Origin origin) {
+    int dropped = origins.size() < MOST_ORIGINS ? 0 : 1;
+    return new History(Stream.concat(origins.stream().skip(dropped), Stream.of(origin)).toList());
+  }
+
+  /** All that a replica needs to be told once it holds the entry at an index. */
+  History forHolderOf(long index) {
+    return origins.size() > 1 && origins.getLast().index() <= index
+        ? new History(List.of(origins.getLast()))
+        : this;
+  }
+
+  /** An origin from before those that are remembered gets the benefit of the doubt. */
+  public boolean includes(Origin origin) {
+    return origins.contains(origin)
+        || (origins.size() == MOST_ORIGINS && origin.index() < origins.getFirst().index());
+  }
+
+  /** The first index at which a log with the other history surely differs, or else the maximum. */
+  long forkFrom(History other) {
+    int own = origins.size();
+    while (own > 0 && !other.origins.contains(origins.get(own - 1))) {
+      own--;
+    }
+    int theirs = own == 0 ? 0 : other.origins.indexOf(origins.get(own - 1)) + 1;
+    return Math.min(indexOf(own), other.indexOf(theirs));
+  }
+
+  /**
+   * The last origin that a log shows to be committed: one that it has forgotten, or that a command
+   * follows. A leader proposes only once all earlier entries have committed.
+   */
+  Optional<Origin> lastCommitted(long baseIndex, long lastPosition) {
+    for (Origin origin : origins.reversed()) {
+      if (origin.index() <= baseIndex || origin.position() < lastPosition) {
+        return Optional.of(origin);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long indexOf(int origin) {
+    return origin < origins.size() ? origins.get(origin).index() : Long.MAX_VALUE;
+  }
+}
