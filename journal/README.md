@@ -52,7 +52,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B24 | [Replaced processes that come back decide differently](bug-24-replaced-processes.md) | Open |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Open |
-| B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Open |
+| B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Fixed |
 | B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
 | B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |
 | B30 | [An exhaustive search claimed `patience` and `promptly` without checking them](bug-30-patience-was-ignored.md) | Fixed |

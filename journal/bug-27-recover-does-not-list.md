@@ -1,18 +1,23 @@
-# B27. `recover` does not list all that it leaves half applied
+# B27. `recover` did not list all that it left half applied
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
-**How it shows.** A transfer between two shards is acknowledged while one replica of the payee's shard is cut off, and that shard's other two nodes are then lost. After
-`recover`, balances of 70 and 130 have become 70 and 100. `TXN.STATUS` still says `COMMITTED`, and the command names neither the id nor a key. By the code, it also does
-not list what two shards that both lost writes awaited of each other.
+**How it showed.** A transfer between two shards was acknowledged while one replica of the payee's shard was cut off, and that shard's other two nodes were then lost. After
+`recover`, balances of 70 and 130 had become 70 and 100, and the command named neither the id nor a key. Nor did it list what two damaged shards awaited of each other.
 
-**Cause.** `recover` lists only attempts that a surviving shard holds undecided. It does not look for decided ones whose other part is gone, although their votes stay for
-a while and the outcomes of their ids for the retention time. `RecoverTest.theDirectoryAndAShardLoseEveryReplica` was also changed so that it no longer writes across two
-shards: see [changed-tests.md](changed-tests.md#weaker).
+**Cause.** `recover` asked only the leaders of other shards, and only for their undecided attempts. A vote or an id's outcome did not say where the other parts of its attempt were.
 
-**The test.** `known-issues/run B27` runs [half-a-transfer-is-not-listed.py](../known-issues/scripts/half-a-transfer-is-not-listed.py), which is expected to fail. It
-covers the transaction that one shard lost whole.
+**Fix.** Votes and outcomes of attempts across shards now keep the slots of all parts. Before any shard that may have lost writes is forced, `Losses` reads the table and the log of one replica of
+every shard: its leader, or the survivor that it will restart from. It lists each attempt that any of them shows and that has a part on a damaged shard which has neither a vote on it nor has forgotten it.
+A shard forgets only attempts that have ended in its own table, so the rest are whole. An attempt with a refusal or a decline anywhere is left out. The list is made for all damaged shards together, and
+printed before the first is forced, so an interrupted run has said it too.
 
-**The fix left to try.** The loss itself is inherent in a forced recovery. But the command could list each vote and id on the other shards that names a forced shard's
-slots and that this shard does not know, and read the undecided attempts of all damaged shards before it forces any. A plain command whose votes have been forgotten would
-still leave no trace.
+**What nobody can know.** Writes whose every part was lost leave no trace, and neither does a plain command whose votes the other shards have forgotten. Keeping them would mean keeping every vote for ever.
+For each damaged shard the text has `UNKNOWN` lines and the JSON an entry in `unknown`, with the slots, and with the time before which votes are forgotten if that is later than on the damaged shard.
+
+**Tests.** `RecoverTest.aTransactionThatAShardHasLostWholeIsListed`, and `LossesTest` for two damaged shards and for forgotten votes. `RecoverTest.theDirectoryAndAShardLoseEveryReplica` writes across
+both shards again, and demands that the surviving half is kept or listed. It no longer waits for the decision to arrive before it kills the nodes.
+
+**Cost.** A few bytes in each vote and id of an attempt across shards; votes that an earlier build stored have no slots, and are not listed. `recover` reads every id that is kept, and the logs, before it forces a damaged shard.
+The list may have too much: attempts that were never acknowledged, that only read, or whose refusal was lost. It ends at 200,000 entries, and then says so. The keys of a decided attempt are named only while the log still has them.
+`TXN.STATUS` still says `COMMITTED` for a listed id whose own shard had committed, so the list is the only record of the loss.

@@ -106,7 +106,7 @@ The judgements come from reading the changes; the review did not plant bugs to c
 | Change | What was lost | What would restore it |
 |---|---|---|
 | `DeterminismTest` lets any class that implements `Context` keep a `Context` or a `Disk` (41b3f7e) | Only one class needs this. A machine that also implemented `Context` could keep either unnoticed | Exempt `ReplicaProcess.Readdressed` alone |
-| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Demand that the surviving half of an acknowledged `MSET` is either kept or listed |
+| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Restored with [B27](bug-27-recover-does-not-list.md): it demands that the surviving half of an acknowledged `MSET` is either kept or listed |
 | `OperatorTest` was deleted with `--accept-risk` | Its subject is gone. But it also showed that the invariant "no quorum would elect a log that lacks a commit" can fail, and no test or committed trace names that invariant now | A trace of a planted bug that breaks it |
 | `Vouching` was deleted | `replication.forced-restart*` demands the same progress of the new mechanism, but not replication's invariants before the restart. It was also the one check that is recorded as having found `reply-of-an-earlier-term` by search, so `benchmarks/data/bugs-runs.csv` credits a check that is gone | Search for that bug again. Its schedule still guards it |
 | `RollCallChecks` was deleted, and for some commits nothing replaced it | `placement.topology-sync` has the same bound of one node, and adds old disks. It does not demand that the exchange ends while one node is gone for good, as `placement.short-roll-call` did. Other checks demand that nodes end up informed, but the directory can see to that | Demand it with one node gone and no directory |

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
@@ -207,6 +208,12 @@ public final class Node implements AutoCloseable {
         };
     cell.lane.post(new Input.Chore(look));
     return result;
+  }
+
+  /** The same look, at a machine and its disk. */
+  public <T, R> CompletableFuture<R> inspectDisk(
+      Ref<?> machine, Class<T> type, BiFunction<? super T, Disk, ? extends R> reader) {
+    return inspect(machine, type, found -> reader.apply(found, running(machine).disk()));
   }
 
   /**

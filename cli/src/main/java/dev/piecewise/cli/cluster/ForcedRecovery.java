@@ -9,7 +9,7 @@ import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
+import dev.piecewise.store.server.node.Remains;
 import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,8 +57,9 @@ final class ForcedRecovery {
   interface Listener {
     void forcing(Forced group);
 
-    /** It will be aborted if the forced shard has lost its vote, though it may have committed. */
-    void atRisk(WaitingTransaction transaction);
+    void atRisk(Losses.Transaction transaction);
+
+    void unknown(Losses.Unknown writes);
   }
 
   private final Survey cluster;
@@ -66,6 +67,7 @@ final class ForcedRecovery {
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
+  private final Losses losses;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
@@ -92,6 +94,7 @@ final class ForcedRecovery {
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
+    losses = new Losses((node, step) -> call(node, step, Remains.class), listener);
   }
 
   void run() throws InterruptedException {
@@ -145,7 +148,8 @@ final class ForcedRecovery {
     if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
       return Optional.of("every survivor to exclude the lost nodes");
     }
-    recoverShards(leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList());
+    recoverShards(
+        leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList(), newest);
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
@@ -243,21 +247,21 @@ final class ForcedRecovery {
             .anyMatch(group -> lost.containsAll(group.hosts()));
   }
 
-  /** Shards that lose nothing go first, so that they can say what they await from the others. */
-  private void recoverShards(List<SurvivingReplicas> leaderless) {
+  /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */
+  private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest) {
     List<SurvivingReplicas> intact =
         leaderless.stream().filter(shard -> shard.loss() == Loss.NONE_EXPECTED).toList();
     if (!intact.isEmpty()) {
       intact.stream().filter(this::isDue).forEach(this::force);
     } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
       List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
-      List<Integer> shards = due.stream().map(it -> it.group().group()).toList();
-      if (!due.isEmpty()) {
-        for (int node : states.keySet()) {
-          ask(node, List.of("WAITING"), shards).waiting().forEach(listener::atRisk);
-        }
+      List<SurvivingReplicas> all = newest.groups().stream().map(this::survivorsOf).toList();
+      if (due.isEmpty() || losses.areListed(all)) {
+        due.forEach(this::force);
+      } else {
+        // This may take long, so the shards are looked at again before any is forced.
+        losses.list(all);
       }
-      due.forEach(this::force);
     }
   }
 
@@ -286,12 +290,16 @@ final class ForcedRecovery {
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
+    return call(node, Stream.concat(step.stream(), nodes.stream()).toList(), RecoveryState.class);
+  }
+
+  private <T> T call(int node, List<?> step, Class<T> answer) {
     var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
-    Stream.concat(step.stream(), nodes.stream()).forEach(word -> command.add(word.toString()));
+    step.forEach(word -> command.add(word.toString()));
     try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
-        return Json.read(json, RecoveryState.class);
+        return Json.read(json, answer);
       }
       throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
     } catch (IOException _) {

@@ -5,7 +5,6 @@ import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -27,7 +26,7 @@ import picocli.CommandLine.Spec;
       "Brings a cluster back after machines or disks are lost for good. Confirmed writes may be"
           + " lost, so first start every node that can be started, on an empty folder if need be.",
       "It removes the lost nodes, restarts each shard that cannot elect a leader from its best"
-          + " surviving replica, and lists each transaction whose outcome it had to guess."
+          + " surviving replica, and lists what it gives up, or says that it cannot know."
     })
 public final class RecoverCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -57,7 +56,8 @@ public final class RecoverCommand implements Callable<Integer> {
   private record Report(
       List<Integer> removed,
       List<ForcedRecovery.Forced> forced,
-      List<WaitingTransaction> atRisk,
+      List<Losses.Transaction> atRisk,
+      List<Losses.Unknown> unknown,
       ShardReconciliation.Report reconciliation) {}
 
   @Override
@@ -74,7 +74,8 @@ public final class RecoverCommand implements Callable<Integer> {
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
     var forced = new ArrayList<ForcedRecovery.Forced>();
     Instant deadline = Instant.now().plus(timeout);
-    var atRisk = new ArrayList<WaitingTransaction>();
+    var atRisk = new ArrayList<Losses.Transaction>();
+    var unknown = new ArrayList<Losses.Unknown>();
     var listener =
         new ForcedRecovery.Listener() {
           @Override
@@ -85,9 +86,15 @@ public final class RecoverCommand implements Callable<Integer> {
           }
 
           @Override
-          public void atRisk(WaitingTransaction transaction) {
+          public void atRisk(Losses.Transaction transaction) {
             atRisk.add(transaction);
-            progress.println(describe(transaction));
+            progress.println(transaction.sentence());
+          }
+
+          @Override
+          public void unknown(Losses.Unknown writes) {
+            unknown.add(writes);
+            writes.sentences().forEach(progress::println);
           }
         };
     Secret secret = target.secret();
@@ -105,7 +112,7 @@ public final class RecoverCommand implements Callable<Integer> {
     ShardReconciliation.Report reconciliation =
         ShardReconciliation.run(cluster, secret, recovery, deadline);
     if (json) {
-      out.println(Json.write(new Report(lost, forced, atRisk, reconciliation)));
+      out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
     } else {
       reconciliation.sentences().forEach(out::println);
     }
@@ -158,14 +165,6 @@ public final class RecoverCommand implements Callable<Integer> {
       throw new Exit(
           Exit.BAD_INPUT, "nodes " + away + " do not answer: start them, or name them in --lost.");
     }
-  }
-
-  private static String describe(WaitingTransaction transaction) {
-    return "UNCERTAIN: aborted if a restarted shard has lost its vote: %s, keys %s on shard %d."
-        .formatted(
-            transaction.id() == null ? "no known id" : "id " + transaction.id(),
-            transaction.keys(),
-            transaction.shard());
   }
 
   private static String describe(ForcedRecovery.Forced forced) {

@@ -161,21 +161,25 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,2,1").succeeds();
-      // Only a leader is sure to have a write, and only if it needs no vote from the lost shard.
+      // Only a leader is sure to have a write.
       cluster.await("node 3 leads", it -> Objects.equals(it.shards().getLast().leader(), 3));
       try (var client = cluster.connect(3)) {
-        insist(client, "SET", "b", "on shard 0");
-        insist(client, "SET", "a", "on shard 1");
+        insist(client, "SET", "{a}alone", "on shard 1");
+        insist(client, "MSET", "b", "on shard 0", "a", "on shard 1");
       }
-      cluster.awaitHealthy();
       List.of(0, 1, 2).forEach(cluster::kill);
 
-      assertThat(recover(cluster, "--lost", "0,1,2").out()).containsPattern("Shard 0 .* EMPTY");
+      String said = recover(cluster, "--lost", "0,1,2").out();
+      assertThat(said)
+          .containsPattern("Shard 0 .* EMPTY")
+          .contains("UNKNOWN: in slots 0-8191 of shard 0");
       cluster.await("both are repaired", it -> it.heldBy(5) == 2 && it.allHealthy());
       try (var client = cluster.connect(4)) {
         assertThat(insist(client, "EXISTS", "b")).isEqualTo(new Reply.Numeral(0));
-        assertThat(insist(client, "EXISTS", "a")).isEqualTo(new Reply.Numeral(1));
-        assertThat(insist(client, "DEL", "a", "b")).isEqualTo(new Reply.Numeral(1));
+        if (!insist(client, "EXISTS", "a").equals(new Reply.Numeral(1))) {
+          assertThat(said).containsPattern("UNCERTAIN.* keys \\[a] on shard 1");
+        }
+        assertThat(insist(client, "DEL", "{a}alone", "b")).isEqualTo(new Reply.Numeral(1));
       }
       write(cluster, 4);
       assertAllRead(cluster, 5);
@@ -203,6 +207,33 @@ class RecoverTest {
             .containsPattern("UNCERTAIN.* id \\{a}t, keys \\[a] on shard 1");
         assertThat(insist(client, "TXN.STATUS", "{a}t")).isEqualTo(new Reply.Status("UNKNOWN"));
         assertThat(insist(client, "SET", "a", "2")).isEqualTo(new Reply.Status("OK"));
+      }
+    }
+  }
+
+  /** Shard 0 lives on. Shard 1 goes back to node 5, and so to before the transfer. */
+  @Test
+  void aTransactionThatAShardHasLostWholeIsListed() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      cluster.awaitHealthy();
+      cluster.kill(5);
+      try (var client = cluster.connect(0)) {
+        insist(client, "TXN", "{b}alone", "ADD", "b", "100");
+        insist(client, "TXN", "{b}transfer", "ADD", "b", "-30", "ADD", "a", "30");
+        insist(client, "TXN.STATUS", "{b}transfer");
+        List.of(3, 4).forEach(cluster::kill);
+        cluster.start(5);
+
+        var report = recover(cluster, "--lost", "3,4", "--json").json();
+
+        assertThat(report.get("at_risk").findValuesAsText("id"))
+            .contains("{b}transfer")
+            .doesNotContain("{b}alone");
+        assertThat(report.get("unknown").findValuesAsText("first")).containsExactly("8192");
+        assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("70"));
+        assertThat(insist(client, "EXISTS", "a")).isEqualTo(new Reply.Numeral(0));
       }
     }
   }

@@ -36,7 +36,7 @@ class SurvivingReplicasTest {
     var torn =
         new ReplicaLog(
             0, 0, 1, false, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
-    var hosts = new GroupHosts(0, OLD);
+    var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
     assertThat(alone.best()).contains(torn);
@@ -57,7 +57,7 @@ class SurvivingReplicasTest {
             0, 1, 0, false, false, false, true, false, false, List.of(), List.of(), 0, 0, 0, 0, 5,
             0);
 
-    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(deposed, table)).best())
+    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
   }
 
@@ -83,14 +83,16 @@ class SurvivingReplicasTest {
             5,
             0);
 
-    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(alone)).mayRecoverByItself())
+    assertThat(
+            new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
+                .mayRecoverByItself())
         .isFalse();
   }
 
   /** Only node 0 has the latest entry, which names these members. */
   private static SurvivingReplicas survivors(List<Integer> voters, List<Integer> outgoing) {
     return new SurvivingReplicas(
-        new GroupHosts(0, List.of(0, 1, 2, 3, 4)),
+        new GroupHosts(0, List.of(0, 1, 2, 3, 4), null),
         Stream.of(log(0, 9, voters, outgoing), log(1, 8, OLD, List.of()), log(2, 8, OLD, List.of()))
             .toList());
   }

@@ -108,10 +108,6 @@ final class Decisions {
         .toList();
   }
 
-  List<Reconciliation.Orphan> describeAll() {
-    return holders.values().stream().map(this::describe).toList();
-  }
-
   long oldestStamp() {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }
@@ -145,7 +141,8 @@ final class Decisions {
       Vote vote = desk.workspace.vote(attempt).orElseThrow();
       if (vote.showsValues() && vote.resultBytes() > Stored.OVERHEAD_BYTES) {
         context.mark("dropped the results of a decided vote");
-        desk.workspace.put(RowKeys.vote(attempt), new Stored.Abridged());
+        desk.workspace.put(
+            RowKeys.vote(attempt), new Stored.Abridged(holders.get(attempt).ticket.slots));
       }
     }
   }
@@ -258,15 +255,14 @@ final class Decisions {
   private void commit(Holder holder, Context context) {
     Span owned = desk.estate.heldSlots();
     if (holder.ticket.slotOutside(owned).isEmpty()) {
-      desk.keyspace.commit(holder.ticket.part, holder.voter, Optional.of(holder.ticket.attempt));
+      desk.keyspace.commit(holder.ticket.part, holder.voter, Optional.of(holder.ticket));
     } else {
       context.mark("committed across a split");
       holder
           .ticket
           .part
           .within(owned)
-          .ifPresent(
-              own -> desk.keyspace.commit(own, holder.voter, Optional.of(holder.ticket.attempt)));
+          .ifPresent(own -> desk.keyspace.commit(own, holder.voter, Optional.of(holder.ticket)));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.util.List;
 import java.util.Optional;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
@@ -58,7 +59,7 @@ final class Keyspace {
   }
 
   /** Makes the writes of a part on which {@code voter} said yes. */
-  void commit(Part part, Judge voter, Optional<Attempt> acrossShards) {
+  void commit(Part part, Judge voter, Optional<Ticket> acrossShards) {
     long keysBefore = keys;
     voter.writes(part, workspace::cell).forEach(this::write);
     if (keys != keysBefore) {
@@ -68,9 +69,13 @@ final class Keyspace {
       // Retention counts from now: the attempt may have been in doubt for long.
       Part.Claim claim = part.claim().get();
       Bytes row = RowKeys.id(claim.id());
-      Optional<Attempt> origin =
-          workspace.get(row) instanceof Stored.Recorded renewed ? renewed.attempt() : acrossShards;
-      workspace.put(row, new Stored.Recorded(claim.outcome(), judge.generation(), origin));
+      Optional<Attempt> origin = acrossShards.map(ticket -> ticket.attempt);
+      List<Integer> slots = acrossShards.map(ticket -> ticket.slots).orElse(List.of());
+      if (workspace.get(row) instanceof Stored.Recorded renewed) {
+        origin = renewed.attempt();
+        slots = renewed.slots();
+      }
+      workspace.put(row, new Stored.Recorded(claim.outcome(), judge.generation(), origin, slots));
     }
   }
 

@@ -106,11 +106,6 @@ public final class Participant implements Machine<Object> {
     return reign == null ? new Status(false, 0, 0, 0, 0) : reign.status();
   }
 
-  /** For operators: the attempts that hold keys here, described as orphans would be. */
-  public List<Reconciliation.Orphan> undecidedAttempts() {
-    return reign == null ? List.of() : reign.undecidedAttempts();
-  }
-
   /** The slots for which it answers requests now, if any. */
   public Optional<Span> servedSlots() {
     return reign == null ? Optional.empty() : reign.servedSlots();

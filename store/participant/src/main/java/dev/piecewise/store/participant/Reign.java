@@ -102,10 +102,6 @@ final class Reign {
     }
   }
 
-  List<Reconciliation.Orphan> undecidedAttempts() {
-    return isServing() ? decisions.describeAll() : List.of();
-  }
-
   Optional<Span> servedSlots() {
     return isServing() ? Optional.of(desk.estate.slots()) : Optional.empty();
   }

@@ -53,15 +53,22 @@ public sealed interface Stored extends Table.Sized {
    * A client's id, and the generation in which it got its outcome.
    *
    * @param attempt the one that committed, if it spanned shards; for an {@link OutcomeSearch}
+   * @param slots those of all that attempt's parts, as in a {@link Cast}
    */
-  record Recorded(Outcome outcome, long generation, Optional<Attempt> attempt) implements Stored {
+  record Recorded(Outcome outcome, long generation, Optional<Attempt> attempt, List<Integer> slots)
+      implements Stored {
     boolean isFrom(Attempt other) {
       return attempt.filter(other::equals).isPresent();
     }
   }
 
-  /** A vote, with its results, so that any later leader can repeat it. */
-  record Cast(Vote vote) implements Stored {
+  /**
+   * A vote, with its results, so that any later leader can repeat it.
+   *
+   * @param slots those of all the attempt's parts, if it spans shards and this part held keys. A
+   *     forced recovery finds by them what a shard has lost
+   */
+  record Cast(Vote vote, List<Integer> slots) implements Stored {
     @Override
     public int approximateBytes() {
       return OVERHEAD_BYTES + vote.resultBytes();
@@ -69,7 +76,7 @@ public sealed interface Stored extends Table.Sized {
   }
 
   /** In place of a {@link Cast}: a yes whose results only the leader that cast it could tell. */
-  record Abridged() implements Stored {
+  record Abridged(List<Integer> slots) implements Stored {
     /** As much of the vote as it takes to decide. */
     public static final Vote VOTE = new Vote.Yes(List.of());
   }

@@ -186,7 +186,9 @@ final class Voting {
     if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
       context.mark("abridged a vote");
       ticket.unabridged = vote;
-      log(ticket.attempt, new Stored.Abridged());
+      log(ticket.attempt, new Stored.Abridged(ticket.slots));
+    } else if (ticket.spansShards() && !(vote instanceof Vote.No)) {
+      log(ticket.attempt, new Stored.Cast(vote, ticket.slots));
     } else {
       cast(ticket.attempt, vote);
     }
@@ -229,7 +231,7 @@ final class Voting {
   }
 
   private void cast(Attempt attempt, Vote vote) {
-    log(attempt, new Stored.Cast(vote));
+    log(attempt, new Stored.Cast(vote, List.of()));
   }
 
   private void log(Attempt attempt, Stored vote) {

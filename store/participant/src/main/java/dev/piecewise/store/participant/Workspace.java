@@ -212,8 +212,8 @@ final class Workspace {
 
   Optional<Vote> vote(Attempt attempt) {
     return switch (get(RowKeys.vote(attempt))) {
-      case Stored.Cast(Vote vote) -> Optional.of(vote);
-      case Stored.Abridged() -> Optional.of(Stored.Abridged.VOTE);
+      case Stored.Cast(Vote vote, _) -> Optional.of(vote);
+      case Stored.Abridged _ -> Optional.of(Stored.Abridged.VOTE);
       case null, default -> Optional.empty();
     };
   }

@@ -4,12 +4,14 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Reminder.Plain;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One replica of a log, at {@link Log#REPLICA} and {@link Raft#PEER}. It is a {@link Leader}, or a
@@ -96,6 +98,13 @@ public final class Replica implements Machine<Object> {
   /** Whether this replica has a committed entry, or has had it and forgotten it. */
   public boolean holds(Point committed) {
     return log.holds(committed);
+  }
+
+  /** For operators: the command at a position, committed or not, if the log holds it. */
+  public Optional<Object> commandAt(long position, Disk disk) {
+    return position > log.base().position() && position <= log.positionAt(log.lastIndex())
+        ? Optional.of(((Entry.Command) log.entryAt(log.indexOf(position), disk)).value())
+        : Optional.empty();
   }
 
   @Override

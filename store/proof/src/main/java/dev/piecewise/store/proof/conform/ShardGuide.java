@@ -100,9 +100,9 @@ final class ShardGuide implements Guide<ShardModel> {
 
   private void logged(int shard, Disk.Change change, Steering<ShardModel> lineage) {
     switch (change) {
-      case Disk.Put(Bytes row, Stored.Cast(Vote vote)) when !(vote instanceof Vote.Refused) ->
+      case Disk.Put(Bytes row, Stored.Cast(Vote vote, _)) when !(vote instanceof Vote.Refused) ->
           voted(shard, RowKeys.attemptIn(row), vote, lineage);
-      case Disk.Put(Bytes row, Stored.Abridged()) ->
+      case Disk.Put(Bytes row, Stored.Abridged _) ->
           voted(shard, RowKeys.attemptIn(row), Stored.Abridged.VOTE, lineage);
       case Disk.Put(_, Stored.Generation generation) -> {
         while (lineage.model().isYoungerThan(shard, generation.number())) {

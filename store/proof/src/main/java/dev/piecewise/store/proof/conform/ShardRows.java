@@ -53,10 +53,10 @@ final class ShardRows {
         Bytes key = RowKeys.keyIn(row.key());
         contents.put(key, new Cell(Optional.of(value), contents.cell(key).version()));
       }
-      case Stored.Recorded(var outcome, long generation, _) when isOwn(row) ->
+      case Stored.Recorded(var outcome, long generation, _, _) when isOwn(row) ->
           contents.put(RowKeys.keyIn(row.key()), new Contents.Dated(outcome, generation));
-      case Stored.Cast(Vote vote) -> votes.put(RowKeys.attemptIn(row.key()), vote);
-      case Stored.Abridged() -> throw new Lost("the recording starts with an abridged vote");
+      case Stored.Cast(Vote vote, _) -> votes.put(RowKeys.attemptIn(row.key()), vote);
+      case Stored.Abridged _ -> throw new Lost("the recording starts with an abridged vote");
       case Stored.Undecided it when it.part().slots().anyMatch(slots::contains) -> {
         if (!it.part().slots().allMatch(slots::contains)) {
           throw new Lost("the recording starts with an attempt in doubt across a split");

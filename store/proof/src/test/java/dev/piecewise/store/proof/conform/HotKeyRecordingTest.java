@@ -149,7 +149,7 @@ class HotKeyRecordingTest {
   }
 
   private static Disk.Change cast(Shard.Prepare prepare) {
-    return new Disk.Put(RowKeys.vote(prepare.attempt()), new Stored.Cast(yes(prepare)));
+    return new Disk.Put(RowKeys.vote(prepare.attempt()), new Stored.Cast(yes(prepare), List.of()));
   }
 
   private static Vote yes(Shard.Prepare prepare) {

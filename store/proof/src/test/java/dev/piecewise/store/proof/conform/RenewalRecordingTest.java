@@ -77,7 +77,7 @@ class RenewalRecordingTest {
     if (vote instanceof Vote.Yes) {
       add(REPLICA, Kind.NOTED, REPLICA, attempt);
     }
-    log(new Disk.Put(RowKeys.vote(attempt), new Stored.Cast(vote)));
+    log(new Disk.Put(RowKeys.vote(attempt), new Stored.Cast(vote, List.of())));
     add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(attempt, part.slot(), vote));
   }
 

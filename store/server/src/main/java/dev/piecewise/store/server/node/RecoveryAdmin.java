@@ -8,7 +8,7 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.placement.Host;
@@ -16,21 +16,23 @@ import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
 import dev.piecewise.store.table.TableReplica;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries out the steps of {@code recover} on one node. Each is answered with its {@link
- * RecoveryState}, and the machines ignore one that does not fit their state.
+ * Carries out the steps of {@code recover} on one node. LOG and ROWS are answered with {@link
+ * Remains}. Each other is answered with its {@link RecoveryState}, and the machines ignore one that
+ * does not fit their state.
  *
  * <pre>
- * PIECEWISE RECOVER WAITING shard…
+ * PIECEWISE RECOVER WAITING
+ * PIECEWISE RECOVER LOG shard stamp position last
+ * PIECEWISE RECOVER ROWS shard stamp key
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER SPLIT parent epoch
  * PIECEWISE RECOVER DIRECTORY epoch node…
@@ -48,10 +50,14 @@ record RecoveryAdmin(Node node) {
    *
    * @throws IllegalArgumentException if the words name no step
    */
-  RecoveryState answer(List<String> words) {
+  Record answer(List<String> words) {
     String step = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
     if (step.equals("WAITING")) {
-      return state(idsFrom(1, words));
+      return state();
+    } else if (step.equals("LOG") && words.size() == 5) {
+      return readerFor(words).log(Long.parseLong(words.get(3)), Long.parseLong(words.get(4)));
+    } else if (step.equals("ROWS") && words.size() == 4) {
+      return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
     } else if (step.equals("LOST")) {
       node.send(Post.HOST.at(node.id()), new Post.NodesLost(idsFrom(1, words)));
     } else if (step.equals("SPLIT") && words.size() == 3) {
@@ -70,9 +76,13 @@ record RecoveryAdmin(Node node) {
           step.equals("SALVAGE"));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOST, SPLIT, DIRECTORY, FORCE or SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, LOST, SPLIT, DIRECTORY, FORCE or SALVAGE");
     }
-    return state(List.of());
+    return state();
+  }
+
+  private RemainsReader readerFor(List<String> words) {
+    return new RemainsReader(node, Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
   }
 
   private void force(int group, long highest, List<Integer> members, boolean salvage) {
@@ -89,7 +99,7 @@ record RecoveryAdmin(Node node) {
     return ids;
   }
 
-  private RecoveryState state(List<Integer> awaitedShards) {
+  private RecoveryState state() {
     Host.Status host = node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
     Chart chart = host.chart();
     return new RecoveryState(
@@ -100,14 +110,12 @@ record RecoveryAdmin(Node node) {
         nodesWith(Member.Role.HOLDER, chart),
         chart.groups().stream()
             .filter(group -> needsLeader(group, chart))
-            .map(group -> new RecoveryState.GroupHosts(group.id(), group.hosts()))
+            .map(
+                group ->
+                    new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
-        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList(),
-        host.groups().stream()
-            .filter(group -> group != Group.DIRECTORY && !awaitedShards.isEmpty())
-            .flatMap(shard -> waitingOn(shard, awaitedShards, chart.map()))
-            .toList());
+        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList());
   }
 
   private Optional<OpenSplit> splitInto(Group child) {
@@ -129,29 +137,19 @@ record RecoveryAdmin(Node node) {
             .join());
   }
 
-  private Stream<WaitingTransaction> waitingOn(int shard, List<Integer> awaited, ShardMap map) {
-    return node
-        .inspect(Shard.at(node.id(), shard), Participant.class, Participant::undecidedAttempts)
-        .exceptionally(_ -> List.of())
-        .join()
-        .stream()
-        .filter(attempt -> !attempt.declined())
-        .filter(it -> it.slots().stream().anyMatch(at -> awaited.contains(map.ownerOf(at).shard())))
-        .map(
-            attempt ->
-                new WaitingTransaction(
-                    attempt.attempt().toString(),
-                    attempt.id().map(Bytes::utf8).orElse(null),
-                    shard,
-                    attempt.keys().stream().map(Bytes::utf8).toList()));
-  }
-
   /** The directory drops a child that is still being founded if one of its nodes is lost. */
   private static boolean needsLeader(Group group, Chart chart) {
     boolean isDropped =
         group.task().orElse(null) instanceof Group.Founding
             && group.members().stream().anyMatch(chart::isRemoved);
     return !group.members().isEmpty() && !isDropped;
+  }
+
+  /** A child may have begun to serve its slots before the topology shows it. */
+  private static Span slotsOf(Group group, Chart chart) {
+    return group.task().orElse(null) instanceof Group.Receiving(int parent, int at)
+        ? slotsOf(chart.group(parent).orElseThrow(), chart).from(at)
+        : group.share().map(Group.Share::slots).orElse(null);
   }
 
   private static List<Integer> nodesWith(Member.Role role, Chart chart) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.shard.Span;
 import java.util.List;
 
 /**
@@ -12,7 +13,6 @@ import java.util.List;
  * @param holders the nodes that may be given replicas
  * @param groups those that must have a leader, the directory first
  * @param splits those in which the parent has been told to hand its slots over
- * @param waiting empty, except in reply to the step {@code WAITING}
  */
 public record RecoveryState(
     long epoch,
@@ -22,8 +22,7 @@ public record RecoveryState(
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
-    List<OpenSplit> splits,
-    List<WaitingTransaction> waiting) {
+    List<OpenSplit> splits) {
 
   /**
    * A split whose end the topology does not show, and what this node knows of its child. Neither
@@ -33,19 +32,12 @@ public record RecoveryState(
       int parent, int child, long epoch, boolean childServes, boolean childWaits) {}
 
   /**
-   * An undecided transaction that needs the vote of a shard which is about to be forced.
-   *
-   * @param id the client's, or null if it has none or it is on another shard
-   * @param keys those on this shard
-   */
-  public record WaitingTransaction(String attempt, String id, int shard, List<String> keys) {}
-
-  /**
    * Where the topology puts one group.
    *
    * @param hosts the members, and the nodes that a move is bringing in
+   * @param slots those that it may have served, or null if there are none
    */
-  public record GroupHosts(int group, List<Integer> hosts) {}
+  public record GroupHosts(int group, List<Integer> hosts, Span slots) {}
 
   /**
    * How much one replica holds.

@@ -1,0 +1,125 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.Node;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.server.node.Remains.Kind;
+import dev.piecewise.store.server.node.Remains.Sign;
+import dev.piecewise.store.table.Batch;
+import dev.piecewise.store.table.TableReplica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Reads one page of {@link Remains} from the disks of a replica, which need not have a leader. It
+ * takes small steps on the replica's thread, since the shard may be serving.
+ */
+final class RemainsReader {
+  private static final int ROWS_IN_A_STEP = 128;
+  private static final int MOST_SIGNS = 2_000;
+  private static final Duration LONGEST_PAGE = Duration.ofSeconds(1);
+
+  private final Node node;
+  private final String name;
+  private final long leastStamp;
+  private final long began = System.nanoTime();
+  private final List<Sign> signs = new ArrayList<>();
+  private long forgottenBelow;
+
+  RemainsReader(Node node, int shard, long leastStamp) {
+    this.node = node;
+    this.name = Group.nameOf(shard);
+    this.leastStamp = leastStamp;
+  }
+
+  Remains rows(Bytes first) {
+    Bytes next = first;
+    do {
+      Bytes from = next;
+      List<Disk.Row> rows =
+          node.inspectDisk(
+                  Table.REPLICA.at(node.id(), name),
+                  TableReplica.class,
+                  (_, disk) -> disk.scan(from, Table.END, ROWS_IN_A_STEP))
+              .join();
+      if (rows.isEmpty()) {
+        return page(null);
+      }
+      rows.forEach(row -> read(row.key(), row.value()));
+      next = rows.getLast().key().concat(Bytes.of("\0"));
+    } while (hasRoom());
+    return page(HexFormat.of().formatHex(next.unwrap()));
+  }
+
+  /** A command that the log has forgotten meanwhile is in the table. */
+  Remains log(long first, long last) {
+    for (long next = first; next <= last; next++) {
+      if (next > first && !hasRoom()) {
+        return page(Long.toString(next));
+      }
+      long position = next;
+      List<Disk.Change> changes =
+          node.inspectDisk(
+                  Log.REPLICA.at(node.id(), name),
+                  Replica.class,
+                  (log, disk) -> log.commandAt(position, disk).map(it -> ((Batch) it).changes()))
+              .join()
+              .orElse(List.of());
+      for (Disk.Change change : changes) {
+        if (change instanceof Disk.Put(Bytes key, Object value)) {
+          read(key, value);
+        }
+      }
+    }
+    return page(null);
+  }
+
+  private void read(Bytes row, Object value) {
+    switch (value) {
+      case Stored.Watermarks marks ->
+          forgottenBelow = Math.max(forgottenBelow, marks.forgottenBelow());
+      case Stored.Cast(Vote.Yes _, var slots) ->
+          note(RowKeys.attemptIn(row), Kind.YES, slots, null, List.of());
+      case Stored.Cast(_, var slots) ->
+          note(RowKeys.attemptIn(row), Kind.NO, slots, null, List.of());
+      case Stored.Abridged(var slots) ->
+          note(RowKeys.attemptIn(row), Kind.YES, slots, null, List.of());
+      case Stored.Undecided(var attempt, _, var slots, Part part, _) ->
+          note(
+              attempt,
+              Kind.KEYS,
+              slots,
+              part.claim().map(claim -> claim.id().utf8()).orElse(null),
+              part.ops().stream().map(Op::key).distinct().map(Bytes::utf8).toList());
+      case Stored.Recorded(_, _, var attempt, var slots) when attempt.isPresent() ->
+          note(attempt.get(), Kind.OUTCOME, slots, RowKeys.keyIn(row).utf8(), List.of());
+      default -> {}
+    }
+  }
+
+  private void note(Attempt attempt, Kind kind, List<Integer> slots, String id, List<String> keys) {
+    if (attempt.stamp() >= leastStamp && (kind == Kind.NO || !slots.isEmpty())) {
+      signs.add(new Sign(attempt, kind, slots, id, keys));
+    }
+  }
+
+  private boolean hasRoom() {
+    return signs.size() < MOST_SIGNS && System.nanoTime() - began < LONGEST_PAGE.toNanos();
+  }
+
+  private Remains page(String next) {
+    return new Remains(next, forgottenBelow, signs);
+  }
+}
