@@ -95,7 +95,7 @@ class LogBudgetTest {
   @Test
   void aCopyIsNotInVainThoughFarMoreThanAShareIsWrittenMeanwhile() {
     long copied = beginCopy();
-    writeWhileTheCopierAnswers(400);
+    writeAndBeat(400);
     laggard.finishCopyAt(copied);
     leader.beat(4);
 
@@ -107,22 +107,22 @@ class LogBudgetTest {
   @Test
   void aCopyThatStallsHoldsOnlyWhatTheNodesOtherLogsLeave() {
     beginCopy();
-    writeWhileTheCopierAnswers(1_000);
+    writeAndBeat(1_000);
     assertThat(leader.commandsOnDisk()).isBetween(448L, 512L);
 
     follower.othersHold.put(Replication.KEPT_LOG, 400 * MEBIBYTE);
-    writeWhileTheCopierAnswers(10);
+    writeAndBeat(10);
     assertThat(follower.commandsOnDisk()).isBetween(98L, 113L);
 
     leader.othersHold.put(Replication.KEPT_LOG, 512 * MEBIBYTE);
-    writeWhileTheCopierAnswers(10);
+    writeAndBeat(10);
     assertThat(leader.commandsOnDisk()).isEqualTo(32);
   }
 
   @Test
   void aCopierThatDiesHoldsNoMoreThanAnyDeadFollower() {
     beginCopy();
-    writeWhileTheCopierAnswers(400);
+    writeAndBeat(400);
     laggard.cutOff = true;
     leader.beat(BEATS_UNTIL_DEAD + 1);
 
@@ -132,15 +132,14 @@ class LogBudgetTest {
 
   /** Returns the position of the copy. */
   private long beginCopy() {
-    leader.propose(COMMAND, 100);
-    leader.beat(1);
+    writeAndBeat(100);
     laggard.bootEmpty();
     leader.beat(2);
     assertThat(laggard.fetches).isEqualTo(1);
     return leader.status().applied();
   }
 
-  private void writeWhileTheCopierAnswers(int commands) {
+  private void writeAndBeat(int commands) {
     for (int count = 0; count < commands; count++) {
       leader.propose(COMMAND, 1);
       leader.beat(1);
