@@ -196,10 +196,10 @@ An independent review read these against faa236d.
 | Change | Judgement |
 |---|---|
 | `DamageChecks` drops two limits on damage, and `two-lost-logs-at-any-time` always runs | Stricter |
-| `ForcedRestartChecks` has two more checks | As strict. None of them salvages |
+| `ForcedRestartChecks` has two more checks | As strict. None of them salvages. `replication.forced-restart.salvage` was added later, and found [B118](bug-118-copy-of-a-salvage.md) |
 | `FormerReplicaChecks` demands the mark of the new mechanism in place of the old one's | As strict, with the same invariants |
 | `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
-| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
+| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out, so `DeposedLeaderTest` was added later, which does |
 | Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
 # The fixes for damaged disks
 

@@ -92,9 +92,18 @@ final class Delivery {
     return open && applied >= log.base().position();
   }
 
+  /**
+   * Whether the client is whole, and holds nothing that the log lacks. A copy may have come from a
+   * forced restart that this log has yet to hear of.
+   */
+  boolean isBackedByLog() {
+    return isWhole() && applied <= log.positionAt(log.lastIndex());
+  }
+
   /** Whether the client is whole, and near enough to the commit index to lead at short notice. */
   boolean hasCaughtUp() {
-    return isWhole() && log.positionAt(log.commitIndex()) - taken <= settings.batching().backlog();
+    return isBackedByLog()
+        && log.positionAt(log.commitIndex()) - taken <= settings.batching().backlog();
   }
 
   /**

@@ -224,7 +224,7 @@ final class Leader {
     if (!self.isTrusted()
         && isEstablished()
         && log.durableIndex() >= openingIndex
-        && client.isWhole()) {
+        && client.isBackedByLog()) {
       self.becomeTrusted(log.lastMark().registrationOf(self.node()), context);
       any = self.isTrusted();
     }

@@ -41,11 +41,11 @@ final class ForcedRestartChecks {
   static List<Check> all() {
     Search trouble = Search.deep(BOUNDS.crashes(2).damagedDisks(1), 100_000, 150);
     return List.of(
-        check("replication.forced-restart", false)
+        check("replication.forced-restart", Occasion.LOST_MEMBER)
             .reaches(
                 "a crash comes between the skip and the new log", ForcedRestartChecks::isResuming)
             .search(Search.deep(BOUNDS.crashes(4).damagedDisks(1), 1_500, 400)),
-        check("replication.forced-restart.table-ahead", true)
+        check("replication.forced-restart.table-ahead", Occasion.LOST_LOG)
             .search(
                 Search.deep(BOUNDS.crashes(1), 1_000, 400)
                     .from(
@@ -59,7 +59,39 @@ final class ForcedRestartChecks {
         afterTwoLosses(
             "replication.uncommitted-tail-beside-a-table",
             "another",
-            ForcedRestartChecks::holdsAnother));
+            ForcedRestartChecks::holdsAnother),
+        salvaging());
+  }
+
+  /** Every crash before the recovery costs a client its state, which its log has forgotten. */
+  private static Check salvaging() {
+    Search losingTables =
+        Search.deep(BOUNDS.crashes(3), 50_000, 60)
+            .from(
+                "every log has forgotten a command",
+                ForcedRestartChecks::haveAllForgotten,
+                Search.deep(BOUNDS, 50_000, 200),
+                4);
+    return Check.named("replication.forced-restart.salvage")
+        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(Occasion.LOST_TABLES)))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
+        .reaches("a client skips a gap", view -> view.only(Clients.class).hasSkippedAGap)
+        .reachesMark("forced restart", "forced restart given up", "snapshot installed")
+        .patience(10_000)
+        .finishes("one client leads, and all hold its state", it -> it.only(Clients.class).agree())
+        .search(
+            Search.deep(BOUNDS.crashes(2), 1_000, 400)
+                .from(
+                    "no client holds what the logs have forgotten",
+                    view ->
+                        haveAllForgotten(view) && view.only(Clients.class).highestPosition() == 0,
+                    losingTables,
+                    4));
+  }
+
+  private static boolean haveAllForgotten(View view) {
+    return States.statuses(view).stream().filter(it -> it.forgotten() > 0).count()
+        == MEMBERS.size();
   }
 
   /** Two logs have a command, and go back to before it. At most one is seen to be lost. */
@@ -78,7 +110,7 @@ final class ForcedRestartChecks {
                 Search.deep(BOUNDS, 50_000, 200),
                 8);
     return Check.named(name)
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(false)))
+        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(Occasion.LOST_MEMBER)))
         .faults(Faults.lossy().crashing(Crash.EMPTY_DISK, Crash.OLDER_DISK))
         .reachesMark("log below a floor")
         .search(
@@ -90,14 +122,14 @@ final class ForcedRestartChecks {
                     4));
   }
 
-  private static Piece clients(boolean afterALostLog) {
+  private static Piece clients(Occasion occasion) {
     return Piece.model("clients and operator")
-        .share(() -> new Clients(afterALostLog), MEMBERS.stream().map(Log.CLIENT::at).toList());
+        .share(() -> new Clients(occasion), MEMBERS.stream().map(Log.CLIENT::at).toList());
   }
 
-  private static Check check(String name, boolean afterALostLog) {
+  private static Check check(String name, Occasion occasion) {
     return Check.named(name)
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(afterALostLog)))
+        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(occasion)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.FOR_GOOD))
         .damageOnlyWhen("no recovery has begun", it -> !it.only(Clients.class).hasForced)
         .reachesMark("forced restart", "snapshot installed")
@@ -140,6 +172,15 @@ final class ForcedRestartChecks {
         && all.stream().filter(ReplicaStatus::refilling).count() < 2;
   }
 
+  /** What the operator waits for. */
+  private enum Occasion {
+    LOST_MEMBER,
+    /** A survivor has also lost its log, and the other is forced. */
+    LOST_LOG,
+    /** No client holds what the logs have forgotten, so one is told to salvage. */
+    LOST_TABLES
+  }
+
   private record Numbered(long stamp) implements Log.Stamped {}
 
   /** A client's state is the list of the commands that made it. */
@@ -159,6 +200,11 @@ final class ForcedRestartChecks {
     boolean hasLeader;
     long reign;
     Log.Fetch fetch;
+
+    /** Whether a copy that no client can serve has gone on for long enough. */
+    boolean givesUp;
+
+    boolean hasGivenUp;
   }
 
   private static final class Clients implements SharedModel<Log.Notice> {
@@ -166,8 +212,7 @@ final class ForcedRestartChecks {
     private static final String LOOK = "the operator looks";
     private static final Duration OPERATOR_PATIENCE = Duration.ofSeconds(10);
 
-    /** Whether the operator acts only once a survivor has lost its log, and forces the other. */
-    private final boolean afterALostLog;
+    private final Occasion occasion;
 
     private final TreeMap<Integer, Client> running = new TreeMap<>();
 
@@ -182,10 +227,11 @@ final class ForcedRestartChecks {
 
     private int lostLog = Log.NOBODY;
     private boolean hasForced;
+    private boolean hasSkippedAGap;
     private boolean operatorLooks = true;
 
-    Clients(boolean afterALostLog) {
-      this.afterALostLog = afterALostLog;
+    Clients(Occasion occasion) {
+      this.occasion = occasion;
       MEMBERS.forEach(node -> running.put(node, new Client()));
     }
 
@@ -196,7 +242,7 @@ final class ForcedRestartChecks {
     }
 
     private boolean operatorStaysAway() {
-      return running.isEmpty() || (afterALostLog && lostLog == Log.NOBODY);
+      return running.isEmpty() || (occasion == Occasion.LOST_LOG && lostLog == Log.NOBODY);
     }
 
     long highestPosition() {
@@ -207,7 +253,12 @@ final class ForcedRestartChecks {
     public void receive(Log.Notice notice, Context context) {
       Client client = running.get(context.self().node());
       switch (notice) {
-        case Log.Apply(long position, Object command) -> apply(client, position, command);
+        case Log.Apply(long position, Object command) -> {
+          apply(client, position, command);
+          if (occasion == Occasion.LOST_TABLES) {
+            context.send(context.self(Log.REPLICA), new Log.Saved(position));
+          }
+        }
         case Log.Lead(long reign) -> {
           client.reign = reign;
           client.hasLeader = true;
@@ -218,6 +269,7 @@ final class ForcedRestartChecks {
         }
         case Log.Fetch fetch -> client.fetch = fetch;
         case Log.SkipTo(long position) -> {
+          hasSkippedAGap |= client.hasGivenUp;
           client.state = new State(position, client.state.commands());
           client.open = false;
           agreed.clear();
@@ -248,7 +300,10 @@ final class ForcedRestartChecks {
     public void crashed(int node, Crash crash) {
       lostLog = crash.damagesDisk() ? node : lostLog;
       var restarted = new Client();
-      restarted.state = running.remove(node).state;
+      State state = running.remove(node).state;
+      if (occasion != Occasion.LOST_TABLES || hasForced) {
+        restarted.state = state;
+      }
       if (crash != Crash.FOR_GOOD) {
         running.put(node, restarted);
       } else if (node == chosen) {
@@ -261,16 +316,26 @@ final class ForcedRestartChecks {
       if (operatorLooks && !operatorStaysAway() && running.size() < MEMBERS.size()) {
         actions.will("look for a leader", this::forceIfLeaderless);
       }
+      if (operatorLooks && occasion == Occasion.LOST_TABLES) {
+        actions.will("look for lost tables", this::salvageIfStuck);
+      }
       running.forEach(
           (node, client) -> {
             if (!client.open) {
               actions.will("open at " + node, step -> open(node, step));
-            } else if (client.fetch != null) {
+            } else if (client.fetch != null && (client.givesUp || !waitsInVain(client))) {
               actions.will("copy at " + node, step -> copy(node, step));
             } else if (client.reign > 0 && commandsLeft > 0) {
               actions.may("propose at " + node, step -> propose(node, step));
             }
           });
+    }
+
+    /** Such a copy is given up only after a while, or a calm run would do nothing else. */
+    private boolean waitsInVain(Client client) {
+      return occasion == Occasion.LOST_TABLES
+          && client.fetch != null
+          && running.get(client.fetch.from()).state.position() < client.fetch.atLeast();
     }
 
     private void open(int node, ModelContext step) {
@@ -285,6 +350,8 @@ final class ForcedRestartChecks {
       if (source != null && source.state.position() >= client.fetch.atLeast()) {
         client.state = source.state;
       }
+      client.hasGivenUp = waitsInVain(client);
+      client.givesUp = false;
       client.fetch = null;
       open(node, step);
     }
@@ -306,9 +373,23 @@ final class ForcedRestartChecks {
       }
     }
 
+    /** The replica may well have a leader, or be one, though none will ever reign. */
+    private void salvageIfStuck(ModelContext step) {
+      operatorLooks = false;
+      step.setTimer(LOOK, OPERATOR_PATIENCE);
+      running.values().forEach(client -> client.givesUp = waitsInVain(client));
+      if (running.values().stream().allMatch(it -> it.givesUp)
+          && running.values().stream().anyMatch(it -> it.fetch.atLeast() > highestPosition())) {
+        chosen = chosen == Log.NOBODY ? step.choose(MEMBERS) : chosen;
+        hasForced = true;
+        send(chosen, new Log.ForceRestart(MEMBERS, highestPosition(), true), step);
+      }
+    }
+
     private int choose(List<Integer> survivors, ModelContext step) {
       List<Integer> withLogs = survivors.stream().filter(node -> node != lostLog).toList();
-      return step.choose(afterALostLog && !withLogs.isEmpty() ? withLogs : survivors);
+      return step.choose(
+          occasion == Occasion.LOST_LOG && !withLogs.isEmpty() ? withLogs : survivors);
     }
 
     private static void send(int node, Log.Request request, ModelContext step) {
