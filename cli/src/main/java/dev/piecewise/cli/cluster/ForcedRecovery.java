@@ -131,11 +131,14 @@ final class ForcedRecovery {
     long needed = Math.min(epochSeen, newest.epoch());
     epochSeen = newest.epoch();
     if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
-      return Optional.of("the nodes to agree on the topology");
+      return Optional.of(
+          "the nodes to agree on the topology, which they never do if their folders are of"
+              + " different histories");
     }
     List<SurvivingReplicas> leaderless =
         newest.groups().stream().map(this::survivorsOf).filter(it -> !it.isServing()).toList();
     trackElections(leaderless);
+    leaderless.forEach(this::requireOneHistory);
     if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == Group.DIRECTORY) {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
@@ -153,6 +156,20 @@ final class ForcedRecovery {
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  private void requireOneHistory(SurvivingReplicas survivors) {
+    Instant since = leaderlessSince.get(survivors.group().group());
+    List<List<Integer>> rivals = survivors.rivals();
+    if (!rivals.isEmpty() && since != null && Instant.now().isAfter(since.plus(FAIR_TRY))) {
+      throw new Exit(
+          Exit.FAILED,
+          ("the replicas of group %s on nodes %s and %s have different histories, as after a"
+                  + " restore. Move the folders of the history that you give up away, start their"
+                  + " nodes on empty ones, and run recover again.")
+              .formatted(
+                  Group.nameOf(survivors.group().group()), rivals.getFirst(), rivals.getLast()));
+    }
   }
 
   /** Once a node is removed, nothing that it says counts. */

@@ -59,6 +59,33 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
    * tables are lost, it is the one that reaches furthest without a gap.
    */
   Optional<ReplicaLog> best() {
+    return new SurvivingReplicas(group, logs.stream().filter(log -> !isOutdone(log)).toList())
+        .bestOfOneHistory();
+  }
+
+  /**
+   * The nodes whose replicas have committed different histories, of which only an operator can
+   * choose.
+   */
+  List<List<Integer>> rivals() {
+    for (ReplicaLog log : logs) {
+      List<Integer> others =
+          logs.stream()
+              .filter(other -> log.isOutdoneBy(other) && other.isOutdoneBy(log))
+              .map(ReplicaLog::node)
+              .toList();
+      if (!others.isEmpty()) {
+        return List.of(List.of(log.node()), others);
+      }
+    }
+    return List.of();
+  }
+
+  private boolean isOutdone(ReplicaLog log) {
+    return logs.stream().anyMatch(log::isOutdoneBy);
+  }
+
+  private Optional<ReplicaLog> bestOfOneHistory() {
     List<ReplicaLog> exact = logs.stream().filter(log -> !isTorn(log)).toList();
     Optional<ReplicaLog> furthest = furthest();
     return furthest.filter(SurvivingReplicas::isTorn).isEmpty()

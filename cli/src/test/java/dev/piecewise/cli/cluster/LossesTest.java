@@ -7,6 +7,7 @@ import dev.piecewise.cli.cluster.Losses.Transaction;
 import dev.piecewise.cli.cluster.Losses.Unknown;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import dev.piecewise.store.server.node.Remains;
@@ -125,7 +126,24 @@ class LossesTest {
         new GroupHosts(shard, voters, new Span(10 * shard, 10 * shard + 9)),
         List.of(
             new ReplicaLog(
-                shard, 0, 1, leads, leads, true, false, false, false, voters, List.of(), 1, 9, 0, 9,
-                0, 0)));
+                shard,
+                0,
+                1,
+                leads,
+                leads,
+                true,
+                false,
+                false,
+                false,
+                voters,
+                List.of(),
+                1,
+                9,
+                0,
+                9,
+                0,
+                0,
+                History.NONE,
+                null)));
   }
 }

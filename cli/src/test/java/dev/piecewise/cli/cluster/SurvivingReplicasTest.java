@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
+import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.List;
@@ -35,7 +36,25 @@ class SurvivingReplicasTest {
   void aReplicaInTheMiddleOfACopyIsOnlyTheLastResort() {
     var torn =
         new ReplicaLog(
-            0, 0, 1, false, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
+            0,
+            0,
+            1,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            OLD,
+            List.of(),
+            1,
+            9,
+            0,
+            7,
+            7,
+            20,
+            History.NONE,
+            null);
     var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
@@ -51,11 +70,46 @@ class SurvivingReplicasTest {
   void aTableGoesBeforeALongerLogThatItContradicts() {
     var deposed =
         new ReplicaLog(
-            0, 0, 1, false, false, true, true, true, false, OLD, List.of(), 1, 25, 0, 23, 3, 0);
+            0,
+            0,
+            1,
+            false,
+            false,
+            true,
+            true,
+            true,
+            false,
+            OLD,
+            List.of(),
+            1,
+            25,
+            0,
+            23,
+            3,
+            0,
+            History.NONE,
+            null);
     var table =
         new ReplicaLog(
-            0, 1, 0, false, false, false, true, false, false, List.of(), List.of(), 0, 0, 0, 0, 5,
-            0);
+            0,
+            1,
+            0,
+            false,
+            false,
+            false,
+            true,
+            false,
+            false,
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            5,
+            0,
+            History.NONE,
+            null);
 
     assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
@@ -81,7 +135,9 @@ class SurvivingReplicasTest {
             0,
             5,
             5,
-            0);
+            0,
+            History.NONE,
+            null);
 
     assertThat(
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
@@ -99,6 +155,24 @@ class SurvivingReplicasTest {
 
   private static ReplicaLog log(int node, long last, List<Integer> voters, List<Integer> outgoing) {
     return new ReplicaLog(
-        0, node, 1, false, false, true, false, false, false, voters, outgoing, 1, last, 0, 5, 5, 0);
+        0,
+        node,
+        1,
+        false,
+        false,
+        true,
+        false,
+        false,
+        false,
+        voters,
+        outgoing,
+        1,
+        last,
+        0,
+        5,
+        5,
+        0,
+        History.NONE,
+        null);
   }
 }

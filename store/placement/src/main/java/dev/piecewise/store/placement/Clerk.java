@@ -33,12 +33,19 @@ final class Clerk {
   private final Register register;
   private final Roll roll;
   private final TaskMonitor tasks;
+  private final Keepers keepers;
   private final PlacementSettings settings;
 
-  Clerk(Register register, Roll roll, TaskMonitor tasks, PlacementSettings settings) {
+  Clerk(
+      Register register,
+      Roll roll,
+      TaskMonitor tasks,
+      Keepers keepers,
+      PlacementSettings settings) {
     this.register = register;
     this.roll = roll;
     this.tasks = tasks;
+    this.keepers = keepers;
     this.settings = settings;
   }
 
@@ -48,7 +55,7 @@ final class Clerk {
       return false;
     }
     long before = chart().epoch();
-    switch (rule(ask.change())) {
+    switch (rule(ask.change(), context)) {
       case Ended(Outcome outcome) -> register.file(ask, Optional.empty(), Optional.of(outcome));
       case Begun(Optional<Integer> group) -> register.file(ask, group, Optional.empty());
       case Later() -> context.mark("request held up");
@@ -57,7 +64,7 @@ final class Clerk {
     return chart().epoch() > before;
   }
 
-  private Ruling rule(Change change) {
+  private Ruling rule(Change change, Context context) {
     if (change instanceof Change.OfShard it) {
       boolean exists =
           chart().group(it.shard()).flatMap(Group::share).isPresent()
@@ -75,7 +82,8 @@ final class Clerk {
       case Change.Drain(int node) -> assign(node, Role.DRAINED);
       case Change.Undrain(int node) -> assign(node, Role.HOLDER);
       case Change.Remove(int node) -> remove(node);
-      case Change.DeclareLost(var nodes, boolean regardless) -> declareLost(nodes, regardless);
+      case Change.DeclareLost(var nodes, boolean regardless) ->
+          declareLost(nodes, regardless, context);
       case Change.Join join -> join(join);
     };
   }
@@ -187,7 +195,7 @@ final class Clerk {
     return DONE;
   }
 
-  private Ruling declareLost(List<Integer> nodes, boolean regardless) {
+  private Ruling declareLost(List<Integer> nodes, boolean regardless, Context context) {
     for (int node : nodes) {
       if (chart().member(node).isEmpty()) {
         return refusal(Reason.NO_SUCH_NODE, node);
@@ -197,10 +205,17 @@ final class Clerk {
     if (!regardless && !nodes.stream().allMatch(roll::isDown)) {
       return new Later();
     }
+    // A survivor that has yet to report may keep the last copy of a shard.
+    if (chart().members().stream()
+        .map(Member::id)
+        .anyMatch(node -> !nodes.contains(node) && !roll.isUp(node) && !roll.isDown(node))) {
+      return new Later();
+    }
     register.skipEpochs();
     for (int node : chart().remaining(nodes)) {
       register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
     }
+    keepers.recall(roll::isUp, context);
     return DONE;
   }
 

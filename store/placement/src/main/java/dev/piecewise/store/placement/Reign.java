@@ -3,7 +3,6 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.shard.Resharding;
@@ -29,6 +28,7 @@ final class Reign {
   private final Register register;
   private final Roll roll;
   private final TaskMonitor tasks;
+  private final Keepers keepers;
   private final Clerk clerk;
   private final Foreman foreman;
   private final Planner planner;
@@ -36,9 +36,6 @@ final class Reign {
 
   /** The nodes that have shown this reign no chart beyond its own. */
   private final TreeSet<Integer> inStep = new TreeSet<>();
-
-  /** By shard, the nodes that keep a surplus replica until they hear that it serves. */
-  private final TreeMap<Integer, TreeSet<Integer>> keepers = new TreeMap<>();
 
   /**
    * Until it knows as much as its own host, it changes nothing: its log may have lost its end, and
@@ -51,7 +48,8 @@ final class Reign {
     this.register = register;
     roll = new Roll(register, settings.patience());
     tasks = new TaskMonitor(register, roll, settings.patience());
-    clerk = new Clerk(register, roll, tasks, settings);
+    keepers = new Keepers(register);
+    clerk = new Clerk(register, roll, tasks, keepers, settings);
     foreman = new Foreman(register, roll, tasks, settings);
     planner = new Planner(register, roll, tasks, settings);
   }
@@ -89,7 +87,7 @@ final class Reign {
     report
         .unsure()
         .ifPresent(incarnation -> doubt(report.node(), incarnation, report.known(), context));
-    report.kept().forEach(shard -> askAfter(shard, report.node(), context));
+    keepers.hear(report, context);
     if (!member.addresses().equals(report.addresses()) && mayChange()) {
       register.putMember(member.id(), report.addresses(), member.role());
       register.flush(context);
@@ -97,16 +95,6 @@ final class Reign {
     if (readier && abreast) {
       foreman.orderFor(report.node(), context);
     }
-  }
-
-  private void askAfter(int shard, int keeper, Context context) {
-    keepers.computeIfAbsent(shard, _ -> new TreeSet<>()).add(keeper);
-    var probe = new Resharding.Weigh(context.self(Resharding.DIRECTOR));
-    hostsOf(shard).forEach(node -> context.send(Resharding.at(node, shard), probe));
-  }
-
-  private List<Integer> hostsOf(int shard) {
-    return register.committed().group(shard).map(Group::hosts).orElse(List.of());
   }
 
   /** Any node that was absent had no later chart than the directory's nodes have now. */
@@ -131,11 +119,7 @@ final class Reign {
   void hear(Resharding.Report report, Context context) {
     if (report instanceof Resharding.Weight answer) {
       tasks.hear(answer, context);
-      if (keepers.containsKey(answer.shard())
-          && hostsOf(answer.shard()).contains(answer.leader())) {
-        var served = new Post.Served(answer.shard());
-        keepers.remove(answer.shard()).forEach(node -> context.send(Post.HOST.at(node), served));
-      }
+      keepers.hear(answer, context);
     }
     if (abreast && foreman.hear(report, context)) {
       planner.plan(context);

@@ -95,7 +95,9 @@ final class Election {
     }
     int comparison = poll.last().compareTo(log.furthest());
     boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
-    if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll.last())) {
+    if (isAbandonedFor(poll.history(), context)) {
+      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness().asBlank()), context);
+    } else if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll.last())) {
       enter(Phase.WAITING);
       self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
     } else if (phase == Phase.POLLING) {
@@ -104,6 +106,17 @@ final class Election {
     } else if (mayStand()) {
       poll(context);
     }
+  }
+
+  /**
+   * Whether this replica has started on a disk of an older history than the candidate's. It then
+   * counts as a lost disk, of which an election bears only a minority. So a wrong clock alone can
+   * stop an election, but cannot choose the wrong history.
+   */
+  private boolean isAbandonedFor(History offered, Context context) {
+    return self.witness().isSuspect()
+        && offered.isYoungerThan(log.history())
+        && self.hasCommittedFrom(log.history().forkFrom(offered), context.disk());
   }
 
   /** A learner cannot stand, so it objects only to a log that lacks what it knows is committed. */
@@ -166,7 +179,8 @@ final class Election {
     if (phase != Phase.STANDING || term != self.term()) {
       return false;
     }
-    var request = new Raft.VoteRequest(term, self.node(), self.incarnation(), last());
+    var request =
+        new Raft.VoteRequest(term, self.node(), self.incarnation(), last(), log.committedHistory());
     tellOthers(request, context);
     return count(self.witness(), context);
   }
@@ -174,10 +188,13 @@ final class Election {
   /** The request has just brought this replica into its term, so the vote is still free. */
   void onVoteRequest(Raft.VoteRequest request, Context context) {
     boolean isGuest = log.members().everyone().equals(List.of(request.candidate()));
-    if (request.last().compareTo(log.furthest()) >= 0
+    boolean isAbandoned = isAbandonedFor(request.history(), context);
+    if (isAbandoned
+        || request.last().compareTo(log.furthest()) >= 0
         || (isGuest && hasNoBetterOffer(request.last()))) {
       backOff(context);
-      var vote = new Raft.Vote(request.term(), request.incarnation(), self.witness());
+      Witness witness = isAbandoned ? self.witness().asBlank() : self.witness();
+      var vote = new Raft.Vote(request.term(), request.incarnation(), witness);
       context.disk().sync(new Reminder.VoteSynced(request.candidate(), vote));
     }
   }
@@ -251,7 +268,7 @@ final class Election {
   }
 
   private Raft.Poll ownPoll() {
-    return new Raft.Poll(self.term() + 1, self.node(), last());
+    return new Raft.Poll(self.term() + 1, self.node(), last(), log.committedHistory());
   }
 
   private Point last() {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
 import java.util.ArrayList;
@@ -55,9 +56,16 @@ public sealed interface Entry {
       return new Mark(index, term, position, members, all, history);
     }
 
-    /** This mark, as an origin that one start of a replica has written. */
-    Mark asOrigin(Witness author, boolean forced) {
-      var origin = new Origin(index, position, author.node(), author.incarnation(), forced);
+    /** This mark, as an origin that this replica writes now. */
+    Mark asOrigin(boolean forced, Context context) {
+      var origin =
+          new Origin(
+              index,
+              position,
+              context.self().node(),
+              context.incarnation(),
+              context.clockMillis(),
+              forced);
       return new Mark(index, term, position, members, registrations, history.then(origin));
     }
 

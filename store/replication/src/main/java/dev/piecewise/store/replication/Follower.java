@@ -2,7 +2,6 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.List;
 
@@ -39,7 +38,7 @@ final class Follower {
 
   void onAppend(Raft.Append append, Context context) {
     fork = log.history().forkFrom(append.history());
-    if (log.holds(append.previous()) && isForeign(context)) {
+    if (log.holds(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
       refuse(Math.max(append.previous().index(), append.commit()), context);
       return;
     } else if (!holds(append.previous())) {
@@ -72,7 +71,7 @@ final class Follower {
     fork = log.history().forkFrom(history);
     boolean replacesAll =
         base.index() > log.lastIndex() && base.position() > log.positionAt(log.lastIndex());
-    if (!replacesAll && isForeign(context)) {
+    if (!replacesAll && self.hasCommittedFrom(fork, context.disk())) {
       refuse(base.index(), context);
       return;
     }
@@ -92,19 +91,6 @@ final class Follower {
 
   private boolean holds(Point point) {
     return point.index() < fork && log.holds(point);
-  }
-
-  /** Whether entries from the fork on were committed in their own history, or have been applied. */
-  private boolean isForeign(Context context) {
-    if (fork > log.lastIndex()) {
-      return false;
-    }
-    Floor floor = self.floor();
-    return fork <= log.commitIndex()
-        || log.lastCommittedOrigin().filter(origin -> origin.index() >= fork).isPresent()
-        || (floor.stamp() != Log.NO_STAMP
-            && floor.position() > log.positionAt(fork - 1)
-            && floor.isHeldBy(log, context.disk()));
   }
 
   /** A registration in the other history means nothing in this one. */

@@ -58,7 +58,7 @@ final class ForcedRestart {
             .since(log.members().epoch());
     Mark target =
         new Mark(start, start, start, members, log.lastMark().registrations(), log.history())
-            .asOrigin(self.witness(), true);
+            .asOrigin(true, context);
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);
     context.disk().sync(Reminder.Plain.RESTART_SYNCED);

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * have the same origins up to there.
  */
 public record History(List<Origin> origins) {
-  static final History NONE = new History(List.of());
+  public static final History NONE = new History(List.of());
 
   private static final int MOST_ORIGINS = 64;
 
@@ -36,6 +36,16 @@ public record History(List<Origin> origins) {
         || (origins.size() == MOST_ORIGINS && origin.index() < origins.getFirst().index());
   }
 
+  /**
+   * Whether its last origin is one that the other lacks, and later by the clock than all it has.
+   */
+  boolean isYoungerThan(History other) {
+    return !origins.isEmpty()
+        && !other.origins.contains(origins.getLast())
+        && other.origins.stream()
+            .allMatch(it -> it.clockMillis() < origins.getLast().clockMillis());
+  }
+
   /** The first index at which a log with the other history surely differs, or else the maximum. */
   long forkFrom(History other) {
     int own = origins.size();
@@ -47,16 +57,21 @@ public record History(List<Origin> origins) {
   }
 
   /**
-   * The last origin that a log shows to be committed: one that it has forgotten, or that a command
-   * follows. A leader proposes only once all earlier entries have committed.
+   * Up to the last origin that a log shows to be committed: one that it has forgotten, or that a
+   * command follows. A leader proposes only once all earlier entries have committed.
    */
-  Optional<Origin> lastCommitted(long baseIndex, long lastPosition) {
-    for (Origin origin : origins.reversed()) {
-      if (origin.index() <= baseIndex || origin.position() < lastPosition) {
-        return Optional.of(origin);
-      }
+  History committed(long baseIndex, long lastPosition) {
+    int count = origins.size();
+    while (count > 0
+        && indexOf(count - 1) > baseIndex
+        && origins.get(count - 1).position() >= lastPosition) {
+      count--;
     }
-    return Optional.empty();
+    return count == origins.size() ? this : new History(origins.subList(0, count));
+  }
+
+  Optional<Origin> last() {
+    return origins.isEmpty() ? Optional.empty() : Optional.of(origins.getLast());
   }
 
   private long indexOf(int origin) {

@@ -55,7 +55,7 @@ final class Leader {
     IntPredicate keptRunning =
         node -> voters.stream().anyMatch(voter -> voter.node() == node && !voter.isSuspect());
     boolean isOrigin = !log.members().isQuorum(keptRunning, keptRunning);
-    append(isOrigin ? opening.asOrigin(self.witness(), false) : opening, context);
+    append(isOrigin ? opening.asOrigin(false, context) : opening, context);
     context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
   }
 

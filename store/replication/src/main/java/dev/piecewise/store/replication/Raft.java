@@ -12,13 +12,17 @@ public final class Raft {
 
   public sealed interface Message {}
 
-  /** Would you vote for me in this term? It changes nothing at the receiver (pre-vote, §9.6). */
-  public record Poll(long term, int candidate, Point last) implements Message {}
+  /**
+   * Would you vote for me in this term? It changes nothing at the receiver (pre-vote, §9.6).
+   *
+   * @param history as far as the candidate knows it to be committed
+   */
+  public record Poll(long term, int candidate, Point last, History history) implements Message {}
 
   /** Yes to a {@link Poll}. A no is silence. */
   public record Support(long term, Witness from) implements Message {}
 
-  public record VoteRequest(long term, int candidate, long incarnation, Point last)
+  public record VoteRequest(long term, int candidate, long incarnation, Point last, History history)
       implements Message {}
 
   /**

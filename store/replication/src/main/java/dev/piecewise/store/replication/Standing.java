@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
@@ -75,7 +76,7 @@ final class Standing {
     Floor floor = floor();
     // What a log has committed since the topology left it behind binds nobody.
     Optional<Origin> origin =
-        floor.isReachedByMembersOf(log) ? log.lastCommittedOrigin() : Optional.empty();
+        floor.isReachedByMembersOf(log) ? log.committedHistory().last() : Optional.empty();
     return new Witness(
         node, incarnation, epoch, isListed(), log.isRefilling(), floor, log.place(), origin);
   }
@@ -86,6 +87,19 @@ final class Standing {
     return opening == null || epoch != Registration.NO_EPOCH
         ? new Floor(membersEpoch, 0, Log.NO_STAMP)
         : new Floor(membersEpoch, opening.applied(), opening.stamp());
+  }
+
+  /** Whether it has evidence that its own entries from an index on were committed. */
+  boolean hasCommittedFrom(long index, Disk disk) {
+    if (index > log.lastIndex()) {
+      return false;
+    }
+    Floor floor = floor();
+    return index <= log.commitIndex()
+        || log.committedHistory().last().filter(origin -> origin.index() >= index).isPresent()
+        || (floor.stamp() != Log.NO_STAMP
+            && floor.position() > log.positionAt(index - 1)
+            && floor.isHeldBy(log, disk));
   }
 
   boolean isListed() {

@@ -3,13 +3,11 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -215,8 +213,8 @@ final class StoredLog {
     return lastMark.history();
   }
 
-  Optional<Origin> lastCommittedOrigin() {
-    return history().lastCommitted(base.index(), positionAt(last));
+  History committedHistory() {
+    return history().committed(base.index(), positionAt(last));
   }
 
   EntrySizes sizes() {

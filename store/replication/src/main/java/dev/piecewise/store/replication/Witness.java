@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
 import java.util.Optional;
 
@@ -30,6 +31,12 @@ public record Witness(
   Witness asSuspect() {
     return new Witness(
         node, incarnation, Registration.NO_EPOCH, listed, refilling, floor, place, origin);
+  }
+
+  /** The same replica, as if it had lost its disk. */
+  Witness asBlank() {
+    var bare = new Floor(floor.membersEpoch(), 0, Log.NO_STAMP);
+    return new Witness(node, incarnation, epoch, listed, true, bare, place, Optional.empty());
   }
 
   @Override

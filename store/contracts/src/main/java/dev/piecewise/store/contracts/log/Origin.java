@@ -7,6 +7,8 @@ package dev.piecewise.store.contracts.log;
  *
  * @param position how many commands came before it
  * @param incarnation that of the replica which wrote it, and so a random name
+ * @param clockMillis by that replica's wall clock
  * @param forced whether an operator has given up every other history
  */
-public record Origin(long index, long position, int node, long incarnation, boolean forced) {}
+public record Origin(
+    long index, long position, int node, long incarnation, long clockMillis, boolean forced) {}

@@ -186,6 +186,8 @@ record RecoveryAdmin(Node node) {
         log.forgotten(),
         log.stored(),
         log.applied(),
-        table.exactFrom());
+        table.exactFrom(),
+        log.history(),
+        log.origin().orElse(null));
   }
 }

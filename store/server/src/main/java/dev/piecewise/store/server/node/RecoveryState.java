@@ -1,6 +1,8 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.replication.History;
 import java.util.List;
 
 /**
@@ -49,6 +51,7 @@ public record RecoveryState(
    * @param stored the position at the end of its log
    * @param applied the position of its table
    * @param exactFrom until its table reaches this position, some rows are ahead of the rest
+   * @param origin the last of its history that has committed, or null
    */
   public record ReplicaLog(
       int group,
@@ -67,10 +70,21 @@ public record RecoveryState(
       long forgotten,
       long stored,
       long applied,
-      long exactFrom) {
+      long exactFrom,
+      History history,
+      Origin origin) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;
+    }
+
+    /** Whether it has gone on beyond a point at which another replica began a new history. */
+    public boolean isOutdoneBy(ReplicaLog other) {
+      return other.origin != null
+          && !history.includes(other.origin)
+          && ((origin != null && !other.history.includes(origin))
+              || (stored > other.origin.position()
+                  && (other.whole() || applied > other.origin.position())));
     }
   }
 }
