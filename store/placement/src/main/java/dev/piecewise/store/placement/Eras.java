@@ -50,6 +50,13 @@ public record Eras(List<Era> eras) {
     return other.eras.isEmpty() || eras.contains(other.eras.getLast());
   }
 
+  /** Whether the last era began later, by the nodes' clocks, than all of the other history. */
+  boolean isYoungerThan(Eras other) {
+    return !eras.isEmpty()
+        && other.eras.stream()
+            .allMatch(era -> era.origin().clockMillis() < eras.getLast().origin().clockMillis());
+  }
+
   /**
    * Whether a chart of the other history may follow one of this. Nodes that all went back to old
    * disks begin an era without knowing it, while the cluster may live on at nodes that joined

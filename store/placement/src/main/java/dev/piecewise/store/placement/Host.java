@@ -153,7 +153,7 @@ public final class Host implements Machine<Object> {
       return;
     }
     switch (message) {
-      case Post.News news -> hear(news, context);
+      case Post.News news -> hear(news, false, context);
       case Post.Query(int node, long known, long incarnation) -> {
         var reply = new Post.QueryReply(context.self().node(), incarnation, hearsay(known));
         context.send(Post.HOST.at(node), reply);
@@ -164,7 +164,14 @@ public final class Host implements Machine<Object> {
         }
       }
       case Post.QueryReply reply -> {
-        boolean caughtUp = hear(reply.news(), context);
+        Eras theirs = reply.news().eras();
+        boolean outvoted =
+            sync != null
+                && reply.incarnation() == context.incarnation()
+                && theirs.isYoungerThan(eras)
+                && !theirs.yieldsTo(eras, chart)
+                && sync.noteYounger(reply.node());
+        boolean caughtUp = hear(reply.news(), outvoted, context);
         if (caughtUp && reply.incarnation() == context.incarnation()) {
           if (sync != null && chart.equals(Chart.NONE)) {
             sync.noteBlank(reply.node());
@@ -229,9 +236,10 @@ public final class Host implements Machine<Object> {
   }
 
   /** Returns whether its chart is now at least as recent as the news. */
-  private boolean hear(Post.News news, Context context) {
+  private boolean hear(Post.News news, boolean outvoted, Context context) {
     boolean isFresh = news.freshFor().equals(Optional.of(context.incarnation()));
-    boolean overrules = isFresh && news.isWhole() && !news.eras().yieldsTo(eras, chart);
+    boolean overrules =
+        (isFresh || outvoted) && news.isWhole() && !news.eras().yieldsTo(eras, chart);
     boolean isLater = chart.epoch() < news.changes().epoch();
     if (isLater || !eras.equals(news.eras())) {
       Chart changes = news.changes().since(chart.epoch());

@@ -35,6 +35,9 @@ final class TopologySync {
   /** Those that had no topology when they answered. */
   private final TreeSet<Integer> blank = new TreeSet<>();
 
+  /** Those that have answered with a younger history, which this host's chart is no part of. */
+  private final TreeSet<Integer> younger = new TreeSet<>();
+
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
@@ -52,7 +55,7 @@ final class TopologySync {
   }
 
   void askAll(Chart chart, Context context) {
-    awaited(chart).forEach(node -> ask(node, chart, context));
+    awaited(chart).forEach(node -> ask(node, younger.contains(node) ? Chart.NONE : chart, context));
   }
 
   /** A node that asks has probably just started, and so missed the question. */
@@ -77,6 +80,15 @@ final class TopologySync {
         && !chart.equals(Chart.NONE)
         && !mayBeForeign(chart)
         && awaited(chart).size() <= mayBeSilent;
+  }
+
+  /**
+   * Returns whether the host should give its own history up. The directory may be waiting for this
+   * node's replica, and so cannot say. One node is not enough, since its clock may have been wrong.
+   */
+  boolean noteYounger(int node) {
+    younger.add(node);
+    return younger.size() > 1;
   }
 
   void noteBlank(int node) {

@@ -93,10 +93,10 @@ final class Follower {
     return point.index() < fork && log.holds(point);
   }
 
-  /** A registration in the other history means nothing in this one. */
   private void refuse(long index, Context context) {
     context.mark("leader of another history");
-    self.send(leader, new Raft.Foreign(self.term(), self.witness().asSuspect(), index), context);
+    self.becomeSuspect();
+    self.send(leader, new Raft.Foreign(self.term(), self.witness(), index), context);
   }
 
   void acknowledge(Context context) {

@@ -154,9 +154,6 @@ final class Leader {
       append(nextMark(log.members()).registering(List.of(reply.from())), context);
     }
     pump(peer, news(), context);
-    if (peer.mayBeDisowned() && goesOnWithout(peer)) {
-      peer.disown(context);
-    }
     long concluded = log.commitIndex() + roundConfirmed;
     advance(context);
     if (log.commitIndex() + roundConfirmed > concluded && understudy.onDecisive(peer, context)) {
@@ -232,6 +229,11 @@ final class Leader {
         && self.isTrusted()
         && peers.all().stream().allMatch(Peer::knowsItIsTrusted)) {
       self.endRecovery();
+    }
+    for (Peer peer : peers.all()) {
+      if (peer.mayBeDisowned() && goesOnWithout(peer)) {
+        peer.disown(context);
+      }
     }
     confirmReign(context);
     moveMembers(context);

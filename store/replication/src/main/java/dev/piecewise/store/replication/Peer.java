@@ -33,6 +33,9 @@ final class Peer {
   /** Whether that incarnation has said that it holds another history. */
   private boolean foreign;
 
+  /** Whether it has been told since its last answer to give that history up. */
+  private boolean disowned;
+
   /** The registration by which this leader has cleared that incarnation, until it knows. */
   private Registration cleared;
 
@@ -94,12 +97,14 @@ final class Peer {
   /** Whether it holds commands that this log lacks, and this log has an entry that registers it. */
   boolean mayBeDisowned() {
     return witness != null
+        && !disowned
         && (foreign || !holdsItsFloor)
         && witness.floor().isReachedByMembersOf(log)
         && log.lastMark().registers(witness);
   }
 
   void disown(Context context) {
+    disowned = true;
     context.mark("replica disowned");
     self.send(node, new Raft.Disown(self.term(), witness.incarnation()), context);
   }
@@ -160,6 +165,7 @@ final class Peer {
       watch(context);
     }
     silentBeats = 0;
+    disowned = false;
     switch (reply) {
       case Raft.Appended appended -> {
         Require.that(

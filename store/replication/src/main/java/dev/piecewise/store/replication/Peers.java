@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /** All the replicas that a leader sends to, members or learners, and what they add up to. */
@@ -75,21 +76,30 @@ final class Peers {
 
   /** Whether every member but one counts, and durably holds the log up to an index. */
   boolean allButOneHold(int spared, long index) {
+    return allButOne(
+        spared, node -> (node == self.node() ? log.durableIndex() : at(node).matched()) >= index);
+  }
+
+  private boolean allButOne(int spared, IntPredicate condition) {
     return log.members().everyone().stream()
         .filter(node -> node != spared)
-        .allMatch(
-            node ->
-                !isExcluded(node)
-                    && !isRefilling(node)
-                    && (node == self.node() ? log.durableIndex() : at(node).matched()) >= index);
+        .allMatch(node -> !isExcluded(node) && !isRefilling(node) && condition.test(node));
   }
 
   boolean hasReachableQuorumWithout(int spared) {
     return reachedByQuorum(1, peer -> peer.node() != spared && peer.isReachable() ? 1 : 0) > 0;
   }
 
+  /** A member of another history is waited for, since it counts again once it has been emptied. */
   boolean hasReachableQuorum() {
-    return reachedByQuorum(1, peer -> peer.isReachable() ? 1 : 0) > 0;
+    return reachedByQuorum(1, peer -> peer.isReachable() ? 1 : 0) > 0
+        || all.stream()
+            .anyMatch(
+                peer ->
+                    peer.isForeign()
+                        && peer.isReachable()
+                        && allButOne(
+                            peer.node(), node -> node == self.node() || at(node).isReachable()));
   }
 
   /** The highest committed index that no peer needs, or that is too far back to keep for it. */

@@ -118,6 +118,15 @@ final class Standing {
 
   void becomeListed(Log.Listed latest) {
     listing = latest;
+    // A sole member takes part in every move, so it can have missed one only on an old disk.
+    if (log.members().everyone().equals(List.of(node)) && !floor().isReachedByMembersOf(log)) {
+      becomeSuspect();
+    }
+  }
+
+  /** It was cleared in another history, which means nothing in its group's. */
+  void becomeSuspect() {
+    epoch = Registration.NO_EPOCH;
   }
 
   /** Returns whether this is the client's first word since the start. */

@@ -28,11 +28,6 @@ public record Witness(
     return epoch == Registration.NO_EPOCH;
   }
 
-  Witness asSuspect() {
-    return new Witness(
-        node, incarnation, Registration.NO_EPOCH, listed, refilling, floor, place, origin);
-  }
-
   /** The same replica, as if it had lost its disk. */
   Witness asBlank() {
     var bare = new Floor(floor.membersEpoch(), 0, Log.NO_STAMP);
