@@ -13,6 +13,6 @@
 **Review.** An independent review ran 22 failing commands through the launcher, and found that the fix had caused a new bug: a refused `split`, `move`, `drain` or `remove` printed two documents.
 Only the verb's writer was watched, and picocli replaces that when it first makes one for the root command. Tests in one JVM give the root a writer, and so could not see it.
 The root's writer is now the one that is watched. `JsonErrorsTest.aVerbThatFailsAfterItsOwnDocumentGetsNoSecond` runs in a process of its own, and fails without that.
-The spelling `--json=true` still gets no document for an error.
+It also found that the spelling `--json=true` got no document for an error. It does now, and `JsonErrorsTest` tries it.
 
 A second review read that change, and found no fault.

@@ -134,7 +134,8 @@ public final class Piecewise {
    */
   private static int end(CommandLine verb, List<String> words, int code, String sentence) {
     verb.getErr().println("piecewise: " + sentence);
-    if (words.contains("--json") && !(verb.getOut() instanceof WatchedOutput out && out.isUsed())) {
+    boolean asksForJson = words.stream().anyMatch(word -> word.matches("--json(=(?i:true))?"));
+    if (asksForJson && !(verb.getOut() instanceof WatchedOutput out && out.isUsed())) {
       var document =
           new TreeMap<String, Object>(Map.of("error", String.valueOf(sentence), "exit_code", code));
       if (verb.getCommand() instanceof CheckCommand) {

@@ -23,6 +23,7 @@ class JsonErrorsTest {
     for (Verb verb :
         List.of(
             Verb.run("status", "--json", "--connect", nobody),
+            Verb.run("status", "--json=true", "--connect", nobody),
             Verb.run("recover", "--json", "--connect", nobody),
             Verb.run("conform", "--json", "--dir", dir),
             Verb.run("check", "--json", "no.such.check"),
