@@ -254,8 +254,11 @@ table unsaved, and `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` al
 during that rest, and then answered a request that had not been passed on. With time frozen it failed each time. It now freezes time and lets the rest end, with the same inputs and assertions. An independent
 review found it as strict, and saw it fail when refusals are misplaced.
 
-That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It has failed only with an added sleep, and is unchanged. Holding the event loops
-until the bytes are sent would remove the race.
+That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It had failed only with an added sleep. It now holds the node's event loops
+until the bytes are sent, so they are there when the connection is accepted. Its requests and assertions are the same, and it has two more for `PIECEWISE PROVE`.
+
+`DriftTest.slackIsWhatOnlyTheModelDoes` gave the model half a second in which to show both of its answers. It now doubles its time, up to 192 s, while the model has shown fewer than two
+or the real piece has had fewer than 100 runs. The assertion is the same, and a report that had its runs is judged at once.
 
 # Other changes since faa236d
 

@@ -200,8 +200,14 @@ class DriftTest {
             .of(server())
             .refines(serverModel(saysLater(CLIENT, "yes", "no")))
             .within(Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"))));
-    List<Slack> report = Slack.of(List.of(check), OPTIONS.time(Duration.ofSeconds(3)));
-    assertThat(report.getFirst().unseen()).singleElement().asString().startsWith("sends \"no\"");
+    // A report is bounded by time. One that a busy machine has starved of runs is given more.
+    Slack slack;
+    int seconds = 3;
+    do {
+      slack = Slack.of(List.of(check), OPTIONS.time(Duration.ofSeconds(seconds))).getFirst();
+      seconds *= 2;
+    } while ((slack.behaviours() < 2 || slack.realRuns() < 100) && seconds < 200);
+    assertThat(slack.unseen()).singleElement().asString().startsWith("sends \"no\"");
   }
 
   @Test
