@@ -30,7 +30,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B2 | [Old disks took over a shard that was moved back to them](bug-02-shard-moved-back.md) | Fixed |
 | B3 | [A table that was ahead of its log was believed](bug-03-table-ahead-of-its-log.md) | Fixed |
 | B4 | [Removed nodes served from old disks](bug-04-removed-nodes-return.md) | Fixed |
-| B5 | [Anybody could end the cluster, or read its data](bug-05-open-doors.md) | Fixed, but for B84 |
+| B5 | [Anybody could end the cluster, or read its data](bug-05-open-doors.md) | Fixed |
 | B6 | [`recover` removed nodes that were alive](bug-06-recover-removes-live-nodes.md) | Fixed |
 | B7 | [A resend that moved its deadline ran twice](bug-07-moved-deadline.md) | Fixed as far as is possible |
 | B8 | [A node that woke from a long pause applied a `TXN` again](bug-08-paused-node-runs-twice.md) | Partly fixed |
@@ -102,7 +102,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Open |
 | B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
 | B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Partly fixed |
-| B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Open |
+| B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Fixed |
 | B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Partly fixed |
 | B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |

@@ -23,14 +23,14 @@ Two cases of `FrontDoorTest` ask `PIECEWISE node` in place of `PIECEWISE x`.
 **Cost.** The peer format is now 3, and a connection takes four round trips in place of two. A dial is given up after about a second, so peers that are more than
 250 ms apart need a longer `--suspect-after`. Messages cost what they did. `node`, and changes by `--connect`, need a secret file.
 
-**What it does not stop.** Frames after the handshake are neither signed nor encrypted, and the operator's token is constant. Whoever can read or alter traffic, or listens at
-a dead node's client address while an operator gives an order, can still do harm. A peer that has the secret is believed.
+**What it does not stop.** Frames after the handshake are neither signed nor encrypted, and the operator's token is constant. Whoever can read or alter traffic
+can still do harm. A peer that has the secret is believed.
 
-**Rejected.** Checking source addresses: any local user can bind 127.0.1.x. Signing the socket addresses in a proof: it would break every address translation between peers.
+**Rejected.** Checking source addresses: any local user can bind 127.0.1.x. Signing the socket addresses in a proof was rejected too, since it breaks address translation, but [B84](bug-84-relayed-handshake.md) needed it.
 
 **Review.** The script of the peer port speaks the old format, so an independent review wrote a stranger for the new one. With the secret he was greeted. With a wrong secret, a
 replayed or empty proof, the operator's token as key or as proof, or another listener's id, he was not, and 3,000 connections of garbage did no harm. `MULTI`, `HELLO … AUTH`,
-`AUTH default` and lower case opened no command. It found two faults. A handshake can be passed on to the very node that was dialled, which is [B84](bug-84-relayed-handshake.md) and open.
+`AUTH default` and lower case opened no command. It found two faults. A handshake can be passed on to the very node that was dialled, which is [B84](bug-84-relayed-handshake.md).
 And `node --found --load` left an empty folder that it was given open to others, though not the stores in it. That is fixed, and
 `SecretTest.anEmptyFolderIsClosedToOthersBeforeKeysAreLoadedIntoIt` fails without the fix.
 

@@ -1,20 +1,30 @@
-# B84. A stranger passes a handshake on to a node that restarts
+# B84. A stranger passed a handshake on to a node that restarted
 
-**State: open.** An independent review found it in [the fix for B5](bug-05-open-doors.md). The peer port is still open to a local stranger, at each restart of a node.
+An independent review found it in [the fix for B5](bug-05-open-doors.md).
 
-**How it shows.** While a node is down, a stranger listens at its peer port, accepts a dial from another node, and gives the port up again. He repeats that twice a second. When the
-node is back, he connects to it and passes the four frames of the handshake between the two. Both ends now take him for a peer, and he may say what he likes. He needs no secret, no
-privilege and no access to other people's traffic, only a process on the node's machine. It worked at the first restart in four runs of four. By reading, the same works at
-the old address of a node that has moved, for as long as some node still dials it.
+**How it showed.** While a node was down, a stranger listened at its peer port, accepted a dial from another node, and gave the port up again. When the node was back, he connected to it and passed
+the four frames of the handshake between the two. Both ends then took him for a peer. He needed no secret, no privilege and no access to other people's traffic, only a process on the node's machine.
+By reading, the same worked at the old address of a node that had moved. At a stopped node's *client* address he needed even less: a verb sent the operator's token, which never changes, to whoever answered.
 
-**Cause.** A proof is tied to the two challenges and the listener's id, but not to the connection, and no later frame is signed.
+**Cause.** A proof was tied to the two challenges and the listener's id, but not to the connection. A verb asked for no proof at all.
 
-**The test.** `known-issues/run B84` runs [handshake-is-relayed.py](../known-issues/scripts/handshake-is-relayed.py), which is expected to fail. It stops once his own hello is answered.
+**Fix.** Each proof also signs the address and port of both ends of its connection (`Endpoints`). A relay needs two connections that are open at once: the listener's challenge comes on one, must be signed on the other,
+and the proof must go back on the first. A network never has two between the same ends, so the listener hangs up at the dialler's proof, and neither side has said anything else by then. That holds for inquiries too.
 
-**The fixes left to try.** None was built.
+- The addresses are those of the open socket, as bytes. So a wildcard, a host's name, an IPv4-mapped address and the scope of an IPv6 address make no difference.
+- `SO_REUSEPORT` shares a port, but not a connection. Nodes do not set it.
+- The side and the listener's id are still signed, against reflection and against a node that has taken over another's address.
 
-| Fix | Its price |
-|---|---|
-| Sign both socket addresses in each proof | Small and complete, but no proxy or address translation could stand between peers |
-| Sign every later frame, with a counter, under a key drawn from the two challenges | A hash of all traffic. He could no longer speak, but could still read what he passes on |
-| The listener says how long it has listened, and the dialler refuses one that is younger than its dial | It does not cover a node that has moved, and an honest dial just after a start would fail once |
+A verb now sends `PIECEWISE PROVE` with a challenge, and its token only after the node has answered with a proof for that connection. The challenge is signed too, so a node still signs nothing for a stranger.
+`AUTH operator TOKEN` is as it was.
+
+**Tests.** `HandshakeTest` has a real relay between two nodes, and a new forgery, a proof from another connection, for diallers, listeners and inquiries. All three cases fail when the ends are not signed.
+It also lets nodes meet at a wildcard, a name and a mapped address. `SecretTest.upDrawsASecretThatGuardsItsCluster` puts a relay before a node's client port, and fails if the verb logs in without a proof.
+`FrontDoorTest` asks a full node for one. Other tests and the fuzz targets only follow the new signatures. The script that showed the bug found no way in at eight restarts.
+
+**Cost.** The peer format is now 4. No proxy or address translation may stand between peers, or between a verb that changes the cluster and a node's client address. A node listens at the very addresses that
+others dial, so few such networks could have worked, and no test or script has one. Data clients and `status` may still use them. A verb's connection takes one more round trip. Messages cost what they did.
+
+**What it assumes.** That addresses are unique among those who share a secret. Two clusters on separate networks with the same addresses must not have the same secret. Whoever can read or alter traffic is not stopped, as before.
+
+**Rejected.** Signing every frame costs a hash of all traffic, and a relay could still read. Refusing a listener that is younger than the dial does not cover a node that has moved.

@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,14 @@ public final class Client implements Closeable {
       socket.close();
       throw failure;
     }
+  }
+
+  public SocketAddress localAddress() {
+    return socket.getLocalSocketAddress();
+  }
+
+  public SocketAddress remoteAddress() {
+    return socket.getRemoteSocketAddress();
   }
 
   public Reply call(String... command) throws IOException {

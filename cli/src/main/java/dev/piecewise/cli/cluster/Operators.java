@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.OperatorToken;
@@ -13,14 +14,26 @@ import java.time.Duration;
 public final class Operators {
   private Operators() {}
 
-  /** Connects and logs in. Ends the verb if the node has another secret. */
+  /**
+   * Connects, and logs in once the node has proved itself. Ends the verb if the node has another
+   * secret.
+   */
   public static Client connect(Address node, Secret secret, Duration silence) throws IOException {
     var client = new Client(node.resolve(), silence);
     try {
-      Reply reply = client.call("AUTH", "operator", new OperatorToken(secret).text());
+      var token = new OperatorToken(secret);
+      var connection = new Endpoints(client.localAddress(), client.remoteAddress());
+      String challenge = token.newChallenge(connection);
+      Reply reply = client.call("PIECEWISE", "PROVE", challenge);
       if (reply instanceof Reply.Failure(String text) && text.startsWith("WRONGPASS")) {
-        throw new Exit(Exit.BAD_INPUT, "the node at " + node + " has another secret.");
-      } else if (!reply.equals(new Reply.Status("OK"))) {
+        throw new Exit(
+            Exit.BAD_INPUT, "the node at " + node + " has another secret, or is behind a relay.");
+      } else if (!reply.equals(new Reply.Status(token.proofFor(challenge, connection)))) {
+        throw new IOException(
+            "the node at " + node + " did not prove itself, but answered " + reply);
+      }
+      reply = client.call("AUTH", "operator", token.text());
+      if (!reply.equals(new Reply.Status("OK"))) {
         throw new IOException("the node at " + node + " answered " + reply);
       }
       return client;

@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
@@ -10,18 +11,25 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.audit.OwnVerbs;
 import dev.piecewise.runtime.net.Inquiry;
 import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.OperatorToken;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -83,6 +91,7 @@ class SecretTest {
         assertThat(operator.call("PIECEWISE", "CHANGE", "1", "JOIN", far, far + "0", "true"))
             .isEqualTo(new Reply.Failure("ERR a host's name has at most 255 bytes"));
       }
+      keepsTheTokenFromARelay(node, secret);
       String arguments = cluster.process(0).orElseThrow().info().commandLine().orElseThrow();
       assertThat(arguments + Files.readString(folder.log(0)))
           .doesNotContain(Files.readString(file), new OperatorToken(secret).text());
@@ -102,6 +111,26 @@ class SecretTest {
     Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--load", keys).succeeds();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
         .isEqualTo("rwx------");
+  }
+
+  /** The relay passes on what the verb says first, and then answers as if all were well. */
+  private static void keepsTheTokenFromARelay(Member node, Secret secret) throws Exception {
+    try (var relay = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+        var onward = new Client(node.client().resolve(), TestCluster.PATIENCE)) {
+      var place = new Address("127.0.0.1", relay.getLocalPort());
+      var verb = new FutureTask<>(() -> Operators.connect(place, secret, TestCluster.PATIENCE));
+      Thread.startVirtualThread(verb);
+      try (Socket victim = relay.accept()) {
+        var heard = new BufferedReader(new InputStreamReader(victim.getInputStream(), UTF_8));
+        List<String> words =
+            heard.lines().filter(line -> !line.matches("[*$].*")).limit(3).toList();
+        assertThat(words).doesNotContain(new OperatorToken(secret).text());
+        assertThat(onward.call(words).toString()).contains("WRONGPASS");
+        victim.getOutputStream().write("+OK\r\n".getBytes(UTF_8));
+        assertThat(heard.readLine()).isNull();
+      }
+      assertThatThrownBy(verb::get).hasMessageContaining("did not prove itself");
+    }
   }
 
   private static void refusesStrangers(Member node) throws IOException {

@@ -39,7 +39,7 @@ public final class FramesTarget implements Target, Network.Listener {
   @Override
   public void run(byte[] input) {
     var channel = new EmbeddedChannel(new Link(network, null));
-    var handshake = Handshake.dialling(secret, 0);
+    var handshake = Handshake.dialling(secret, 0, Endpoints.ofDialled(channel));
     channel.writeInbound(handshake.challenge());
     ByteBuf challenge = channel.readOutbound();
     channel.writeInbound(handshake.take(Frames.take(challenge, Hello.MAX_BYTES)).orElseThrow());

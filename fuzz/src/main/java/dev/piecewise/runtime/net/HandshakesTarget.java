@@ -7,17 +7,22 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
  * The frames of a stranger, to either side of the handshake. Each piece is a kind and a payload.
  */
 public final class HandshakesTarget implements Target {
+  private static final Endpoints ENDS =
+      new Endpoints(new InetSocketAddress(1), new InetSocketAddress(2));
+
   private final Secret secret = Secret.draw();
 
   @Override
   public void run(byte[] input) {
-    for (Handshake side : List.of(Handshake.dialling(secret, 0), Handshake.listening(secret, 0))) {
+    for (Handshake side :
+        List.of(Handshake.dialling(secret, 0, ENDS), Handshake.listening(secret, 0, ENDS))) {
       try {
         for (byte[] piece : Pieces.of(input)) {
           if (piece.length > 0) {

@@ -13,9 +13,9 @@ import java.util.Optional;
  * the listener's proof. Nothing else is sent or believed before they are through.
  *
  * <p>A proof signs both challenges, so it cannot be replayed; its sender's side, so it cannot be
- * reflected; and the listener's id, so whoever takes a dead node's port cannot pass it on to
- * another node. It can be passed on to the node that was dialled, if that is back at once or has
- * moved (B84). The listener signs only for a dialler that has proved itself.
+ * reflected; the connection's {@link Endpoints}, so it cannot be relayed; and the listener's id, so
+ * no node is taken for one that had its address. The listener signs only for a dialler that has
+ * proved itself.
  */
 final class Handshake {
   private enum Side {
@@ -26,23 +26,25 @@ final class Handshake {
   private final Secret secret;
   private final Side side;
   private final int listener;
+  private final byte[] endpoints;
   private final byte[] ownChallenge = Secret.randomBytes();
   private byte[] otherChallenge;
   private boolean done;
 
-  private Handshake(Secret secret, Side side, int listener) {
+  private Handshake(Secret secret, Side side, int listener, Endpoints endpoints) {
     this.secret = secret;
     this.side = side;
     this.listener = listener;
+    this.endpoints = endpoints.toBytes();
   }
 
   /** The side that begins, by sending its {@link #challenge}. */
-  static Handshake dialling(Secret secret, int peer) {
-    return new Handshake(secret, Side.DIALLER, peer);
+  static Handshake dialling(Secret secret, int peer, Endpoints endpoints) {
+    return new Handshake(secret, Side.DIALLER, peer, endpoints);
   }
 
-  static Handshake listening(Secret secret, int self) {
-    return new Handshake(secret, Side.LISTENER, self);
+  static Handshake listening(Secret secret, int self, Endpoints endpoints) {
+    return new Handshake(secret, Side.LISTENER, self, endpoints);
   }
 
   ByteBuf challenge() {
@@ -68,7 +70,8 @@ final class Handshake {
     byte[] expected = signatureOf(side == Side.DIALLER ? Side.LISTENER : Side.DIALLER);
     if (frame.readByte() != Frames.PROOF
         || !MessageDigest.isEqual(expected, ByteBufUtil.getBytes(frame))) {
-      throw new CorruptedFrameException("it has another secret, or is looking for another node");
+      throw new CorruptedFrameException(
+          "it has another secret, is looking for another node, or comes through a relay");
     }
     done = true;
     return side == Side.DIALLER ? Optional.empty() : Optional.of(proof());
@@ -94,11 +97,12 @@ final class Handshake {
 
   private byte[] signatureOf(Side prover) {
     return secret.sign(
-        ByteBuffer.allocate(1 + Integer.BYTES + 2 * ownChallenge.length)
+        ByteBuffer.allocate(1 + Integer.BYTES + 2 * ownChallenge.length + endpoints.length)
             .put((byte) (prover == Side.DIALLER ? 'D' : 'L'))
             .putInt(listener)
             .put(side == Side.DIALLER ? ownChallenge : otherChallenge)
             .put(side == Side.DIALLER ? otherChallenge : ownChallenge)
+            .put(endpoints)
             .array());
   }
 }

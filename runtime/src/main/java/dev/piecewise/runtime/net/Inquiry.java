@@ -55,7 +55,7 @@ public final class Inquiry {
     try (var socket = new Socket()) {
       socket.bind(new InetSocketAddress(own.getAddress(), 0));
       socket.connect(peer, (int) TIMEOUT.toMillis());
-      var handshake = Handshake.dialling(secret, node);
+      var handshake = Handshake.dialling(secret, node, Endpoints.ofDialled(socket));
       write(socket, handshake.challenge());
       complete(handshake, socket);
       write(socket, Frames.empty(Frames.INQUIRY));
@@ -93,7 +93,7 @@ public final class Inquiry {
 
     private void respond(Socket socket) {
       try (socket) {
-        complete(Handshake.listening(secret, answer.node()), socket);
+        complete(Handshake.listening(secret, answer.node(), Endpoints.ofAccepted(socket)), socket);
         if (read(socket, Hello.MAX_BYTES).readByte() == Frames.INQUIRY) {
           write(socket, answer.toFrame());
         }

@@ -27,7 +27,7 @@ final class Link extends ByteToMessageDecoder {
 
   private final Network network;
   private final boolean dialled;
-  private final Handshake handshake;
+  private Handshake handshake;
   private Peer peer;
   private Channel channel;
   private boolean greeted;
@@ -42,12 +42,12 @@ final class Link extends ByteToMessageDecoder {
     this.network = network;
     this.peer = peer;
     this.dialled = peer != null;
-    handshake = network.handshakeWith(peer);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    handshake = network.handshakeWith(peer, channel);
     network.crowd().entered(channel);
     if (dialled) {
       channel.writeAndFlush(handshake.challenge());

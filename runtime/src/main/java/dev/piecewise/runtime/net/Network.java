@@ -382,10 +382,10 @@ public final class Network implements AutoCloseable {
   }
 
   /** The peer is null for a connection that was accepted. */
-  Handshake handshakeWith(Peer dialled) {
+  Handshake handshakeWith(Peer dialled, Channel channel) {
     return dialled == null
-        ? Handshake.listening(settings.secret(), settings.node())
-        : Handshake.dialling(settings.secret(), dialled.node());
+        ? Handshake.listening(settings.secret(), settings.node(), Endpoints.ofAccepted(channel))
+        : Handshake.dialling(settings.secret(), dialled.node(), Endpoints.ofDialled(channel));
   }
 
   Hello helloTo(Peer peer) {

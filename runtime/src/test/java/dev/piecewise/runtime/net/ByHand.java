@@ -16,7 +16,7 @@ final class ByHand {
 
   /** Returns the socket, ready for a hello. */
   static Socket proved(Socket socket) throws IOException {
-    var handshake = Handshake.dialling(SECRET, 0);
+    var handshake = Handshake.dialling(SECRET, 0, Endpoints.ofDialled(socket));
     write(socket, handshake.challenge());
     write(socket, handshake.take(contentOf(read(socket))).orElseThrow());
     handshake.take(contentOf(read(socket)));
@@ -24,7 +24,7 @@ final class ByHand {
   }
 
   static void prove(EmbeddedChannel channel) {
-    var handshake = Handshake.dialling(SECRET, 0);
+    var handshake = Handshake.dialling(SECRET, 0, Endpoints.ofDialled(channel));
     channel.writeInbound(handshake.challenge());
     channel.writeInbound(
         handshake.take(contentOf(LinkTest.bytesOf(channel.readOutbound()))).orElseThrow());

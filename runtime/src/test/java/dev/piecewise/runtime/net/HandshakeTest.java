@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Strangers who know the protocol and the cluster's identity, but not its secret. */
 @Timeout(120)
@@ -50,7 +51,9 @@ class HandshakeTest implements Network.Listener {
     /** The node's own. */
     REFLECTED,
     /** From an honest node that took the stranger for a different node. */
-    RELAYED
+    RELAYED,
+    /** From an honest node at the other end of another connection. */
+    FROM_ANOTHER_CONNECTION
   }
 
   private final Queue<Object> believed = new ConcurrentLinkedQueue<>();
@@ -90,7 +93,9 @@ class HandshakeTest implements Network.Listener {
         assertThat(lastWords(stranger, opening, MESSAGE)).isEmpty();
       }
       try (Socket stranger = dial(address)) {
-        write(stranger, Handshake.dialling(Secret.draw(), 0).challenge());
+        write(
+            stranger,
+            Handshake.dialling(Secret.draw(), 0, Endpoints.ofDialled(stranger)).challenge());
         read(stranger);
         assertThat(lastWords(stranger, opening, MESSAGE)).isEmpty();
       }
@@ -136,19 +141,65 @@ class HandshakeTest implements Network.Listener {
     }
   }
 
+  /** The node that is dialled has moved, and a stranger has its old address. */
+  @Test
+  void aRelayBetweenTwoHonestNodesHearsNoMoreThanTheDiallersProof() throws IOException {
+    try (var relay = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        var honest = nodeOne(freeAddress())) {
+      honest.meet(0, (InetSocketAddress) relay.getLocalSocketAddress());
+      honest.listen();
+      honest.watch(0);
+      try (Socket dialler = relay.accept();
+          Socket listener = dial(address)) {
+        listener.getOutputStream().write(read(dialler));
+        dialler.getOutputStream().write(read(listener));
+        assertThat(lastWords(listener, read(dialler), HELLO, MESSAGE)).isEmpty();
+      }
+    }
+    assertThat(believed).isEmpty();
+  }
+
+  /**
+   * Both ends must sign the addresses that the connection has, and not those that were asked for.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0.0.0", "localhost", "::ffff:127.0.0.1"})
+  void nodesMeetHoweverTheirAddressesAreWritten(String host) throws Exception {
+    InetSocketAddress home;
+    try (var freeOnEveryHost = new ServerSocket(0)) {
+      home = new InetSocketAddress(host, freeOnEveryHost.getLocalPort());
+    }
+    try (var other = nodeOne(home)) {
+      other.listen();
+      network.meet(1, home);
+      network.watch(1);
+      while (!other.heard().contains(0)) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  private Network nodeOne(InetSocketAddress home) {
+    var settings =
+        new Network.Settings("cluster", SECRET, 1, home, Duration.ofHours(1), Duration.ZERO);
+    return new Network(settings, CODEC, this);
+  }
+
   /** Returns all that the node says after its challenge. */
   private static byte[] dialWith(Forgery forgery, InetSocketAddress node, byte[] opening)
       throws IOException {
     Secret secret = forgery == Forgery.ANOTHER_SECRET ? Secret.draw() : SECRET;
-    var handshake = Handshake.dialling(secret, forgery == Forgery.RELAYED ? 2 : 0);
-    byte[] challenge = bytesOf(handshake.challenge());
     try (Socket earlier = dial(node);
         Socket stranger = dial(node)) {
+      var ends =
+          Endpoints.ofDialled(forgery == Forgery.FROM_ANOTHER_CONNECTION ? earlier : stranger);
+      var handshake = Handshake.dialling(secret, forgery == Forgery.RELAYED ? 2 : 0, ends);
+      byte[] challenge = bytesOf(handshake.challenge());
       stranger.getOutputStream().write(challenge);
       byte[] answer = read(stranger);
       byte[] proof =
           switch (forgery) {
-            case ANOTHER_SECRET, RELAYED -> replyOf(handshake, answer);
+            case ANOTHER_SECRET, RELAYED, FROM_ANOTHER_CONNECTION -> replyOf(handshake, answer);
             case REPLAYED -> {
               earlier.getOutputStream().write(challenge);
               yield replyOf(handshake, read(earlier));
@@ -173,14 +224,20 @@ class HandshakeTest implements Network.Listener {
     int listener = forgery == Forgery.RELAYED ? 2 : 1;
     try (Socket victim = squatter.accept()) {
       byte[] challenge = read(victim);
-      if (forgery == Forgery.REPLAYED) {
-        challenge = bytesOf(Handshake.dialling(secret, listener).challenge());
+      var ends = Endpoints.ofAccepted(victim);
+      if (forgery == Forgery.FROM_ANOTHER_CONNECTION) {
+        ends =
+            new Endpoints(
+                ends.dialler(), new InetSocketAddress("127.0.9.66", squatter.getLocalPort()));
       }
-      byte[] answer = bytesOf(Handshake.listening(secret, listener).challenge());
+      if (forgery == Forgery.REPLAYED) {
+        challenge = bytesOf(Handshake.dialling(secret, listener, ends).challenge());
+      }
+      byte[] answer = bytesOf(Handshake.listening(secret, listener, ends).challenge());
       victim.getOutputStream().write(forgery == Forgery.REFLECTED ? challenge : answer);
       byte[] proof = read(victim);
       if (forgery != Forgery.REFLECTED) {
-        proof = listenersProof(secret, listener, challenge, answer);
+        proof = listenersProof(secret, listener, ends, challenge, answer);
       }
       victim.getOutputStream().write(proof);
       return lastWords(victim, lies);
@@ -195,23 +252,26 @@ class HandshakeTest implements Network.Listener {
       network.watch(1);
       try (Socket socket = peer.accept()) {
         byte[] challenge = read(socket);
-        byte[] answer = bytesOf(Handshake.listening(SECRET, 1).challenge());
+        var ends = Endpoints.ofAccepted(socket);
+        byte[] answer = bytesOf(Handshake.listening(SECRET, 1, ends).challenge());
         socket.getOutputStream().write(answer);
         read(socket);
-        socket.getOutputStream().write(listenersProof(SECRET, 1, challenge, answer));
+        socket.getOutputStream().write(listenersProof(SECRET, 1, ends, challenge, answer));
         assertThat(Hello.read(contentOf(read(socket)))).isEqualTo(new Hello("cluster", 0, 1));
       }
     }
   }
 
-  private static byte[] listenersProof(Secret secret, int node, byte[] challenge, byte[] answer) {
+  private static byte[] listenersProof(
+      Secret secret, int node, Endpoints ends, byte[] challenge, byte[] answer) {
     int start = challenge.length - 32;
     byte[] text =
-        ByteBuffer.allocate(1 + Integer.BYTES + 64)
+        ByteBuffer.allocate(1 + Integer.BYTES + 64 + ends.toBytes().length)
             .put((byte) 'L')
             .putInt(node)
             .put(challenge, start, 32)
             .put(answer, start, 32)
+            .put(ends.toBytes())
             .array();
     return bytesOf(Frames.seal(Frames.begin(Frames.PROOF, 0).writeBytes(secret.sign(text))));
   }

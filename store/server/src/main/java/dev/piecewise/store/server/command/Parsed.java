@@ -3,6 +3,7 @@ package dev.piecewise.store.server.command;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.resp.Reply;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a request asks for. Nearly all are a {@link Call} for the connection's machine. The others
@@ -15,6 +16,13 @@ public sealed interface Parsed permits Call, Parsed.Goodbye, Parsed.Admin {
   /** A question for this node's operator interface. */
   record Admin(List<Bytes> arguments) implements Parsed {
     private static final List<String> PUBLIC = List.of("CONFIG", "NODE", "CHART");
+
+    /** That of {@code PIECEWISE PROVE challenge}, which the socket answers itself. */
+    public Optional<Bytes> challenge() {
+      return arguments.size() == 2 && arguments.getFirst().utf8().equalsIgnoreCase("PROVE")
+          ? Optional.of(arguments.getLast())
+          : Optional.empty();
+    }
 
     /** All do, apart from the questions that {@code status} and {@code locate} ask. */
     public boolean needsOperator() {

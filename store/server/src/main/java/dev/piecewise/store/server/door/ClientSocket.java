@@ -3,6 +3,7 @@ package dev.piecewise.store.server.door;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.Parsed;
@@ -59,11 +60,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Reply NOT_AN_OPERATOR =
       new Reply.Problem("NOPERM only an operator may change the cluster: send AUTH operator TOKEN");
 
+  private static final Reply WRONG_CHALLENGE =
+      new Reply.Problem("WRONGPASS the challenge is for another secret or another connection");
+
   /** What all of a node's sockets share. */
   record Shared(
       CommandTable commands,
       Clients clients,
       BooleanSupplier congested,
+      Prover prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin) {}
 
   /** What the connection sent, as an event in the pipeline. */
@@ -301,6 +306,14 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Every earlier request has been answered, so any AUTH among them has taken effect. */
   private CompletableFuture<Reply> ask(Parsed.Admin question) {
+    if (question.challenge().isPresent()) {
+      return CompletableFuture.completedFuture(
+          shared
+              .prover()
+              .prove(question.challenge().get(), Endpoints.ofAccepted(channel))
+              .<Reply>map(Reply.Status::new)
+              .orElse(WRONG_CHALLENGE));
+    }
     if (question.needsOperator() && !session.isOperator()) {
       return CompletableFuture.completedFuture(NOT_AN_OPERATOR);
     }

@@ -24,6 +24,7 @@ public record DoorSettings(
     boolean allowFlush,
     Duration longestWait,
     Predicate<Bytes> isOperatorToken,
+    Prover prover,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
     int maxClients,
     long clientMemoryBytes) {
@@ -39,6 +40,7 @@ public record DoorSettings(
       boolean allowFlush,
       Duration longestWait,
       Predicate<Bytes> isOperatorToken,
+      Prover prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       long clientMemoryBytes) {
     this(
@@ -46,6 +48,7 @@ public record DoorSettings(
         allowFlush,
         longestWait,
         isOperatorToken,
+        prover,
         admin,
         clientsThatFit(),
         clientMemoryBytes);

@@ -52,7 +52,9 @@ public final class FrontDoor implements AutoCloseable {
     this.coordinators = List.copyOf(coordinators);
     this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
     var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
-    this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
+    this.shared =
+        new ClientSocket.Shared(
+            table, clients, node::isCongested, settings.prover(), settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.eventLoops())

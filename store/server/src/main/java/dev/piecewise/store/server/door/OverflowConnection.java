@@ -3,6 +3,7 @@ package dev.piecewise.store.server.door;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.Parsed;
 import dev.piecewise.store.server.command.SessionRequest;
@@ -15,14 +16,16 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A connection beyond the node's limit. If its first packet is a {@code PIECEWISE} command, that is
- * answered, so that {@code status} does not take a full node for a dead one. An operator may log in
- * first. Anything else gets the error that Redis gives. Either way the connection is then closed.
+ * answered, so that {@code status} does not take a full node for a dead one. An operator may ask
+ * for a proof and log in first. Anything else gets the error that Redis gives. Either way the
+ * connection is then closed.
  */
 final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final String REFUSAL = "-ERR max number of clients reached\r\n";
@@ -33,6 +36,7 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final ClientSocket.Shared shared;
   private Future<?> silence;
+  private boolean proved;
   private boolean operator;
   private boolean decided;
 
@@ -61,15 +65,28 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
           new RequestReader().next(bytes) instanceof Request.Words(List<Bytes> words)
               ? shared.commands().parse(words)
               : null;
-      if (!operator && OPERATOR_LOGS_IN.equals(request)) {
+      Optional<String> proof =
+          !proved && request instanceof Parsed.Admin question
+              ? question
+                  .challenge()
+                  .flatMap(it -> shared.prover().prove(it, Endpoints.ofAccepted(context.channel())))
+              : Optional.empty();
+      if (proof.isPresent()) {
+        proved = true;
+        goOnAfter(proof.get(), context.channel());
+      } else if (!operator && OPERATOR_LOGS_IN.equals(request)) {
         operator = true;
-        silence.cancel(false);
-        await(context.channel(), OPERATOR_WAIT_MILLIS);
-        var _ = context.writeAndFlush(Unpooled.copiedBuffer("+OK\r\n", US_ASCII));
+        goOnAfter("OK", context.channel());
       } else {
         decide(context.channel(), request);
       }
     }
+  }
+
+  private void goOnAfter(String status, Channel client) {
+    silence.cancel(false);
+    await(client, OPERATOR_WAIT_MILLIS);
+    var _ = client.writeAndFlush(Unpooled.copiedBuffer("+" + status + "\r\n", US_ASCII));
   }
 
   @Override

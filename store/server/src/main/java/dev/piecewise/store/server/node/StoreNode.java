@@ -207,6 +207,7 @@ public final class StoreNode implements AutoCloseable {
             config.tuning().allowFlush(),
             Settings.longestWait(config.retention()),
             token::matches,
+            token::prove,
             admin::answer,
             wiring.clientMemoryBytes());
     try {

@@ -18,6 +18,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +39,12 @@ class ClientSocketTest {
   void open() {
     var commands = new CommandTable(false);
     var shared =
-        new ClientSocket.Shared(commands, clients, () -> false, _ -> new CompletableFuture<>());
+        new ClientSocket.Shared(
+            commands,
+            clients,
+            () -> false,
+            (_, _) -> Optional.empty(),
+            _ -> new CompletableFuture<>());
     var session = new Session(clients.admit(channel), "test", clients);
     channel.freezeTime();
     channel

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +26,7 @@ class DescriptorsTest {
             false,
             Duration.ofHours(1),
             _ -> false,
+            (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>(),
             0);
     System.out.println("clients: " + settings.maxClients());

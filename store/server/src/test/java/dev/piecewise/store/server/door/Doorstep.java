@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -57,6 +58,8 @@ final class Doorstep implements AutoCloseable {
                 false,
                 LONGEST_WAIT,
                 Bytes.of("token")::equals,
+                (challenge, _) ->
+                    Optional.of("proof").filter(_ -> challenge.equals(Bytes.of("challenge"))),
                 Doorstep::admin,
                 maxClients,
                 clientMemoryBytes));
@@ -68,6 +71,25 @@ final class Doorstep implements AutoCloseable {
     sockets.add(socket);
     return new Client(
         socket, new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1)));
+  }
+
+  /** The node's threads wait meanwhile, so the bytes are there when it accepts the connection. */
+  Client connectWith(String bytes) throws IOException {
+    var sent = new CompletableFuture<Boolean>();
+    try {
+      for (var loop : node.eventLoops()) {
+        var waits = new CompletableFuture<Boolean>();
+        loop.execute(
+            () -> {
+              waits.complete(true);
+              sent.join();
+            });
+        waits.join();
+      }
+      return connect().send(bytes);
+    } finally {
+      sent.complete(true);
+    }
   }
 
   @Override

@@ -186,15 +186,20 @@ class FrontDoorTest {
     for (int count = 1; count < MAX_CLIENTS; count++) {
       doorstep.connect().send("PING\r\n").lines(1);
     }
-    assertThat(doorstep.connect().send("PIECEWISE node\r\nINCR a\r\n").lines(3))
+    assertThat(doorstep.connectWith("PIECEWISE node\r\nINCR a\r\n").lines(3))
         .containsExactly("$4", "node", null);
-    assertThat(doorstep.connect().send("AUTH operator token\r\nPIECEWISE x\r\n").lines(4))
+    assertThat(doorstep.connectWith("AUTH operator token\r\nPIECEWISE x\r\n").lines(4))
         .containsExactly("+OK", "$1", "x", null);
+    String proved = "PIECEWISE PROVE challenge\r\n";
+    assertThat(doorstep.connectWith(proved + "AUTH operator token\r\nPIECEWISE x\r\n").lines(5))
+        .containsExactly("+proof", "+OK", "$1", "x", null);
+    assertThat(doorstep.connectWith(proved + "PIECEWISE x\r\n").lines(3))
+        .containsExactly("+proof", "-ERR max number of clients reached", null);
     for (String attempt : List.of("PIECEWISE x\r\n", "AUTH operator x\r\nPIECEWISE x\r\n")) {
-      assertThat(doorstep.connect().send(attempt).lines(2))
+      assertThat(doorstep.connectWith(attempt).lines(2))
           .containsExactly("-ERR max number of clients reached", null);
     }
-    assertThat(doorstep.connect().send("INCR a\r\n").lines(2))
+    assertThat(doorstep.connectWith("INCR a\r\n").lines(2))
         .containsExactly("-ERR max number of clients reached", null);
   }
 

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +33,11 @@ class SheddingTest {
     var clients = new Clients(1, Long.MAX_VALUE);
     var shared =
         new ClientSocket.Shared(
-            new CommandTable(false), clients, () -> false, _ -> new CompletableFuture<>());
+            new CommandTable(false),
+            clients,
+            () -> false,
+            (_, _) -> Optional.empty(),
+            _ -> new CompletableFuture<>());
     var session = new Session(clients.admit(channel), "client", clients);
     channel
         .pipeline()
