@@ -25,6 +25,11 @@ interface Errand {
   /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
   Optional<Answer> learn(Shard.Reply reply);
 
+  /** Whether there is a limit to how long it may wait. */
+  default boolean mayGoStale() {
+    return false;
+  }
+
   /** Whether it has waited for too long to begin another round. */
   default boolean isStale(Context context) {
     return false;

@@ -76,7 +76,6 @@ final class Jobs {
     }
     Question question = job.errand.ask(context);
     Attempt attempt = attempts.next(context);
-    // If the node is paused after this, the attempt's stamp is old by then, and shards refuse it.
     if (job.errand.isStale(context)) {
       context.mark("refused: waited for too long");
       giveUp(job, false, context);
@@ -114,7 +113,7 @@ final class Jobs {
     job.askedAtMillis = admission.nowMillis(context);
     job.roundTicks = 0;
     running.put(attempt.number(), job);
-    send(calls, context);
+    send(job, calls, context);
   }
 
   void hear(Attempt attempt, Shard.Reply reply, Context context) {
@@ -257,7 +256,7 @@ final class Jobs {
       // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
       if (due && !route.isSoughtFor(settings.quietTicks())) {
         context.mark("resent");
-        route.send(call.request(), context);
+        send(job, call, context);
       }
     }
   }
@@ -284,7 +283,7 @@ final class Jobs {
         Route route = routes.of(call.slot());
         if (route.shard() == shard) {
           job.askedAtMillis = admission.nowMillis(context);
-          route.send(call.request(), context);
+          send(job, call, context);
         }
       }
     }
@@ -299,7 +298,7 @@ final class Jobs {
     for (Job job : List.copyOf(running.values())) {
       List<Round.Call> calls = callsToRepeat(job, context);
       if (job.round instanceof Ballot) {
-        send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
+        send(job, calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
       } else if (wasSplit(calls.getFirst().slot(), former)) {
         endRound(job, context);
         start(job, context);
@@ -320,7 +319,7 @@ final class Jobs {
   private void withdraw(Job job, Context context) {
     job.round.withdraw(context);
     job.roundTicks = 0;
-    send(job.round.unanswered(), context);
+    send(job, job.round.unanswered(), context);
   }
 
   private void park(Job job, int awaitedSlot) {
@@ -362,9 +361,21 @@ final class Jobs {
     return round;
   }
 
-  private void send(List<Round.Call> calls, Context context) {
+  private void send(Job job, List<Round.Call> calls, Context context) {
     for (Round.Call call : calls) {
-      routes.of(call.slot()).send(call.request(), context);
+      send(job, call, context);
+    }
+  }
+
+  /** A claim that is not stale now may be by the time that it arrives, so the shard must judge. */
+  private void send(Job job, Round.Call call, Context context) {
+    Route route = routes.of(call.slot());
+    if (job.errand.mayGoStale()
+        && call.request() instanceof Shard.Prepare prepare
+        && prepare.part().claim().isPresent()) {
+      route.send(route.date(prepare), context);
+    } else {
+      route.send(call.request(), context);
     }
   }
 

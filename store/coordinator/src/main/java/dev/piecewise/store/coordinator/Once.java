@@ -83,9 +83,13 @@ final class Once implements Errand {
   }
 
   @Override
+  public boolean mayGoStale() {
+    return transaction.staleAtMillis() != RunOnce.NEVER_STALE;
+  }
+
+  @Override
   public boolean isStale(Context context) {
-    return transaction.staleAtMillis() != RunOnce.NEVER_STALE
-        && context.clockMillis() >= transaction.staleAtMillis();
+    return mayGoStale() && context.clockMillis() >= transaction.staleAtMillis();
   }
 
   @Override

@@ -27,6 +27,9 @@ final class Route {
   /** While above 0, nothing new is sent. */
   private int pausedTicks;
 
+  /** The last that the shard has named, and not the highest: a recovered shard may go back. */
+  private long generation;
+
   Route(ShardMap.Owner owner, Settings settings) {
     this.settings = settings;
     this.owner = owner;
@@ -39,6 +42,14 @@ final class Route {
 
   int leaderNode() {
     return leader.node();
+  }
+
+  void aged(long newGeneration) {
+    generation = newGeneration;
+  }
+
+  Shard.Dated date(Shard.Prepare prepare) {
+    return new Shard.Dated(prepare, generation);
   }
 
   void send(Shard.Request request, Context context) {

@@ -61,6 +61,13 @@ final class Routes {
     watch(route);
   }
 
+  void aged(int shard, long generation) {
+    Route route = byShard.get(shard);
+    if (route != null) {
+      route.aged(generation);
+    }
+  }
+
   void pause(int shard) {
     Route route = byShard.get(shard);
     if (route != null) {

@@ -321,12 +321,12 @@ class CoordinatorTest {
 
     rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
     rig.pass(5);
-    vote(0, Vote.Refused.CONFLICT);
+    refuseClaim();
     assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
     assertThat(rig.sent).hasSize(1);
   }
 
-  /** The seal on old stamps does not stop it if this clock is ahead of those that write. */
+  /** A resend names the shard's latest generation, so the shard would take it. */
   @ParameterizedTest
   @ValueSource(strings = {"a new leader", "a split", "silence"})
   void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
@@ -348,10 +348,28 @@ class CoordinatorTest {
         }
       }
     }
-    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Dated.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
-    vote(0, Vote.Refused.CONFLICT);
+    refuseClaim();
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  @Test
+  void aClaimNamesTheGenerationThatItsOwnShardLastToldOf() {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(1_000));
+    rig.tell(new Shard.Aged(0, 9));
+    rig.tell(new Shard.Aged(0, 7));
+    rig.tell(new Shard.Aged(1, 8));
+    refuseClaim();
+    Shard.Read lookup = rig.sent(Shard.Read.class).getLast();
+    rig.tell(new Shard.Voted(lookup.attempt(), lookup.part().slot(), new Vote.Yes(List.of())));
+    assertThat(rig.sent(Shard.Dated.class)).map(Shard.Dated::generation).containsExactly(0L, 7L);
+  }
+
+  private void refuseClaim() {
+    Shard.Prepare prepare = rig.sent(Shard.Dated.class).getLast().prepare();
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
   }
 
   private static Command.RunOnce once(long untilMillis) {

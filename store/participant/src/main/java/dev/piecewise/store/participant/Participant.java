@@ -278,6 +278,7 @@ public final class Participant implements Machine<Object> {
     return Optional.ofNullable(
         switch (message) {
           case Shard.Prepare prepare -> prepare.client();
+          case Shard.Dated dated -> dated.prepare().client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
           case Shard.Expire expire -> expire.lookup().client();

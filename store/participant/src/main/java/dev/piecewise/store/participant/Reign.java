@@ -126,6 +126,7 @@ final class Reign {
   void take(Shard.Request request, Context context) {
     switch (request) {
       case Shard.Prepare prepare -> admit(Ticket.of(prepare), context);
+      case Shard.Dated dated -> admit(Ticket.of(dated), context);
       case Shard.Read read -> admit(Ticket.of(read), context);
       case Shard.Expire expire -> {
         if (desk.keyspace.judge().hasExpired(expire.untilMillis())) {

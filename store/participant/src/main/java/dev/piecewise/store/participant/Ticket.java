@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
 final class Ticket implements Task {
@@ -59,6 +60,9 @@ final class Ticket implements Task {
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
+  /** The only generation in which it may claim its id, if it names one. */
+  OptionalLong generation = OptionalLong.empty();
+
   private Ticket(
       Attempt attempt, Rank rank, List<Integer> slots, Part part, Ref<Shard.Reply> client) {
     this.attempt = attempt;
@@ -78,6 +82,12 @@ final class Ticket implements Task {
   static Ticket of(Shard.Prepare prepare) {
     var rank = new Rank(prepare.age(), prepare.attempt());
     return new Ticket(prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
+  }
+
+  static Ticket of(Shard.Dated dated) {
+    Ticket ticket = of(dated.prepare());
+    ticket.generation = OptionalLong.of(dated.generation());
+    return ticket;
   }
 
   static Ticket of(Shard.Read read) {

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 
 /** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
 final class Voting {
+  private final int shard;
   private final Workspace workspace;
   private final Outbox outbox;
   private final Estate estate;
@@ -33,6 +35,7 @@ final class Voting {
   private final Set<Attempt> expected = new HashSet<>();
 
   Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings settings) {
+    shard = desk.shard;
     workspace = desk.workspace;
     outbox = desk.outbox;
     estate = desk.estate;
@@ -178,6 +181,12 @@ final class Voting {
       refuse(ticket, Vote.Refused.BUSY, context);
       return;
     }
+    if (isOutdated(ticket)) {
+      context.mark("refused a claim of another generation");
+      outbox.sendOnceDurable(ticket.client, new Shard.Aged(shard, keyspace.judge().generation()));
+      refuse(ticket, Vote.Refused.CONFLICT, context);
+      return;
+    }
     Vote vote = keyspace.vote(ticket.part);
     if (ticket.isRead()) {
       answerRead(ticket, vote);
@@ -205,6 +214,15 @@ final class Voting {
       admission.finish(ticket);
     }
     outbox.endOfStep(context);
+  }
+
+  /**
+   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
+   * that only as a generation begins, and nobody can name a generation before it has begun.
+   */
+  private boolean isOutdated(Ticket ticket) {
+    Judge judge = keyspace.judge();
+    return judge.mayForget(0) && ticket.generation.orElse(judge.generation()) != judge.generation();
   }
 
   /** Large results leave in their turn, since that is what paces {@link Bodies}. */

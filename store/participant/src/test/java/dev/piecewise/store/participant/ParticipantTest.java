@@ -62,6 +62,25 @@ class ParticipantTest {
   }
 
   @Test
+  void aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused() {
+    SimulatedStore store = store(1);
+    Part claim = claim(KEY, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED));
+    store.simulation.runFor(Duration.ofMinutes(20));
+    assertThat(store.runDated(claim, 0)).as("before any id can go").isInstanceOf(Vote.Yes.class);
+
+    // The last generation in which the id is kept.
+    store.simulation.runFor(RETENTION.plus(Settings.longestWait(RETENTION)));
+    long sentIn = 1 + Settings.GENERATIONS_KEPT;
+    assertThat(store.runDated(claim, sentIn)).isInstanceOf(Vote.Known.class);
+
+    store.simulation.runFor(RETENTION.dividedBy(4));
+    assertThat(store.tables.getFirst().rows).doesNotContainKey(RowKeys.id(KEY));
+    assertThat(store.runDated(claim, sentIn)).isEqualTo(Vote.Refused.CONFLICT);
+    assertThat(store.otherReplies).contains(new Shard.Aged(0, sentIn + 1));
+    assertThat(store.runDated(claim, sentIn + 1)).isInstanceOf(Vote.Yes.class);
+  }
+
+  @Test
   void votesIdsAndDeletedKeysLeaveNothingBehind() {
     SimulatedStore store = store(1);
     for (Bytes key : keys(600)) {

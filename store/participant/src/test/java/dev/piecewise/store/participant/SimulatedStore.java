@@ -50,6 +50,7 @@ final class SimulatedStore implements Machine<Object> {
   private ShardMap map;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
+  private final Map<Attempt, Consumer<Vote>> dated = new HashMap<>();
   private long attempts;
 
   /** One attempt or read; a read has no age. */
@@ -131,6 +132,17 @@ final class SimulatedStore implements Machine<Object> {
     return run(Part.of(ops));
   }
 
+  /** Delivers a dated part once, under a stamp that no seal has reached, and waits for its vote. */
+  Vote runDated(Part part, long generation) {
+    var votes = new ArrayList<Vote>();
+    var attempt = new Attempt(nextAttempt().stamp() + 100, 0, attempts++);
+    var prepare = new Shard.Prepare(attempt, new Age(0, 0), List.of(part.slot()), part, SELF);
+    dated.put(attempt, votes::add);
+    send(part.slot(), new Shard.Dated(prepare, generation));
+    simulation.runFor(Duration.ofMillis(10));
+    return votes.getFirst();
+  }
+
   /** Who the first shard says that its leader is. */
   int probe() {
     send(0, new Shard.Probe(SELF));
@@ -151,6 +163,8 @@ final class SimulatedStore implements Machine<Object> {
   @Override
   public void receive(Object reply, Context context) {
     switch (reply) {
+      case Shard.Voted voted when dated.containsKey(voted.attempt()) ->
+          dated.remove(voted.attempt()).accept(voted.vote());
       case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
       case Resharding.Report report -> {

@@ -24,6 +24,13 @@ final class Hints {
   private final SortedMap<Ref<Fellow.Message>, List<Fellow.Message>> fellows =
       new TreeMap<>(Ballot.ByName.INSTANCE);
 
+  /** Whether anyone has dated a prepare. To others a generation means nothing. */
+  private boolean tellsGenerations;
+
+  void tellGenerations() {
+    tellsGenerations = true;
+  }
+
   void meet(Ref<?> asker) {
     if (asker.face().equals(Fellow.SHARD)) {
       fellows.putIfAbsent(asker.as(Fellow.SHARD), new ArrayList<>());
@@ -69,7 +76,7 @@ final class Hints {
     }
   }
 
-  private static List<Shard.Hint> any(Lineage lineage, Collection<Long> watermarks) {
+  private List<Shard.Hint> any(Lineage lineage, Collection<Long> watermarks) {
     var hints = new ArrayList<Shard.Hint>();
     for (Member member : lineage.owners()) {
       List<Integer> nodes = lineage.atlas.nodesOf(member.shard);
@@ -78,6 +85,9 @@ final class Hints {
         nodes.forEach(leader -> hints.add(new Shard.Leader(member.shard, node, leader)));
       }
       hints.add(new Shard.Overloaded(member.shard));
+      for (long past = 0; tellsGenerations && past <= member.judge.generation(); past++) {
+        hints.add(new Shard.Aged(member.shard, past));
+      }
     }
     lineage.routes().forEach(route -> hints.add(new Shard.Rerouted(route)));
     lineage.relocations().forEach(owner -> hints.add(new Shard.Relocated(owner)));

@@ -191,6 +191,10 @@ public final class ShardModel implements SharedModel<Object> {
           ballot.prepare = prepare;
         }
       }
+      case Shard.Dated dated -> {
+        hints.tellGenerations();
+        take(dated.prepare(), member, node);
+      }
       case Shard.Withdraw(Attempt attempt, int slot, Ref<Shard.Reply> client) ->
           ask(member, attempt, slot, client).challenged |= member.owns(slot);
       case Shard.Decide(Attempt attempt, boolean commit) ->
