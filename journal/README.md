@@ -33,7 +33,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B5 | [Anybody could end the cluster, or read its data](bug-05-open-doors.md) | Fixed |
 | B6 | [`recover` removed nodes that were alive](bug-06-recover-removes-live-nodes.md) | Fixed |
 | B7 | [A resend that moved its deadline ran twice](bug-07-moved-deadline.md) | Fixed as far as is possible |
-| B8 | [A node that woke from a long pause applied a `TXN` again](bug-08-paused-node-runs-twice.md) | Partly fixed |
+| B8 | [A node that woke from a long pause applied a `TXN` again](bug-08-paused-node-runs-twice.md) | Fixed |
 | B9 | [A node whose clock was behind answered a committed `TXN` with `-ERR`](bug-09-slow-clock-refuses-a-resend.md) | Fixed |
 | B10 | [Bug 10: `--load` from a pipe founded an empty cluster](bug-10-load-from-a-pipe.md) | Fixed |
 | B11 | [Under `--time`, checks passed after no step, and plans called samples exhaustive](bug-11-a-pass-without-a-step.md) | Fixed |

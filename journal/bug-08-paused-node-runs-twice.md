@@ -18,15 +18,9 @@ The checker has no pauses of a measured length, so it could not have found this.
 after the longer time, and its end a quarter of the retention time after that, as before.
 
 **Cost.** Ids and the traces of deleted keys are kept for 1.25 to 1.5 times the retention time, and not 1 to 1.25 times. For about 0.2 s after a long
-pause, fresh `TXN`s are refused with the stale ones. Once a `TXN` has been read, its age is measured by the wall clock, the only one that a machine has. So
-if that clock jumps ahead by more than the limit, those that are waiting at that moment get `-TRYAGAIN`.
+pause, fresh `TXN`s are refused with the stale ones.
 
-**What remains.** A node cannot see a delay on the client's machine or in the network, nor a pause that none of its clocks shows. `UNTIL` covers those.
-A prepare that had left the coordinator, but not yet its node, is stopped only by the shards' seal on old stamps. The seal follows the stamps that the shard has
-seen. So it misses a prepare whose node's clock was ahead by more than the length of the pause, or by any amount if nobody writes meanwhile. With a retention time under 25 s,
-elections that recur every few seconds can also hold the seal back. `known-issues/run B8` shows the first: the prepare waits for a connection when its node is paused, and the transfer is applied twice.
-With the argument `control` the clock is right, and it is applied once. The second was found by reading, and has no script. The fix left to try is to give a prepare its `staleAtMillis`
-as elapsed time, and have the network drop a frame that has waited for longer.
+**Outside the promise.** What counts is when a request reaches a node. A node cannot see a delay before that, nor a pause that none of its clocks shows. `UNTIL` covers those.
 
 **Review.** An independent review broke the fix. Only a *new* attempt was tested for its age. A node whose clock was 100 s ahead lost a prepare with the shard's leader, was
 paused until the id was forgotten, and sent the prepare to the next leader. On real processes the transfer was applied twice, and once in each of two runs after the change. Now an attempt that is too old is withdrawn, and never
@@ -36,8 +30,30 @@ may cost an `-INDOUBT`. Input that the door keeps unparsed now has a test of its
 four cases of `InputAgeTest`, the first test in `CoordinatorTest` and the longer keeping time in `ParticipantTest`, which nobody had tried.
 
 A second review read the withdrawal and the shorter forgetting period, and found no wrong answer and no hang. A withdrawal is the one that patience already used: `-TRYAGAIN` still needs a refusal
-from a shard, a forgotten attempt gives `-INDOUBT`, and the job's ticks still end it. It wrote the case for what remains.
+from a shard, a forgotten attempt gives `-INDOUBT`, and the job's ticks still end it. It wrote the case for the second part, below.
 It also paused one, two and all of four nodes for 4.5 to 14 s under load, with retention times of 4 and 16 s. Of 308,000 transactions that were each sent once, every one was answered, none of the
 7,568 that got `-TRYAGAIN` was applied, and each that got `COMMITTED` was applied once. It did not count how many of them were withdrawn.
 
-The script of what remains depends on a race: it showed the bug in two runs of three.
+## A prepare that had already left the coordinator
+
+**How it showed.** A node whose clock was 100 s ahead was paused while a prepare waited in it for a connection. It sent the prepare on waking, when the id had been forgotten, and the transfer was applied twice.
+
+**Cause.** Only the shards' seal on old stamps stopped such a prepare. The seal follows the stamps that a shard has seen, so it misses those of a clock that is ahead, and frequent elections hold it back.
+
+**Fix.** The shard judges the age of a claim in its own logical time, which covers every queue between the coordinator and the vote: the outbox, a dial, both kernels, the network, and the shard's own node.
+A prepare that claims an id is sent as `Shard.Dated`, with the generation that this shard last told the coordinator of. A shard that has begun to forget ids refuses it in any other generation, and says which one it is in
+(`Shard.Aged`). The coordinator then tries again, unless the `TXN` is stale.
+
+That is enough. A generation is told only once it is durable, so it had begun before the prepare was sent. An id becomes old enough to forget only as a generation begins. So an id that is missing at the vote was already
+that old when the prepare was sent. Then the `TXN` was not yet stale, so it had reached its node after the retention time.
+
+The coordinator also measured staleness by the wall clock, so a clock that was set back during the pause would have let it try again. It now uses elapsed time (`Context.elapsedMillis`), as the door does.
+
+**Tests.** `ParticipantTest.aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused`, `CoordinatorTest.aClaimNamesTheGenerationThatItsOwnShardLastToldOf` and `aClockThatIsSetBackDoesNotMakeATransactionYounger` each fail
+without their part of the fix. The two older tests of staleness in `CoordinatorTest` now look for a dated prepare, and those in `InputAgeTest` and `ClientSocketTest` compare with elapsed time. They demand the same.
+The test of `Uptime` moved with it to `runtime`. Only the door gives a `TXN` a limit, so no check of the checker sends a dated prepare.
+
+**Cost.** Two new messages, and a few bytes for each `TXN`. Once a shard is older than 1.5 times the retention time, it refuses the first claims of each coordinator in each generation, which by default lasts 15 minutes.
+Those take a look at the id and a second attempt, so about three times as long. A `TXN` that has become stale by then gets `-TRYAGAIN`.
+
+**Rejected.** Dropping old frames in the network would miss the shard's own queues, and could starve a slow link. Using only stamps that the id's shard has seen would cost a logged write every few seconds for each coordinator and shard.

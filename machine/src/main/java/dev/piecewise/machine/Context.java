@@ -93,6 +93,14 @@ public interface Context {
   long clockMillis();
 
   /**
+   * Milliseconds since some moment, which is the same for all of a process. They go on during a
+   * pause, and ignore a wall clock that is set. The checker has no such clock, and gives the other.
+   */
+  default long elapsedMillis() {
+    return clockMillis();
+  }
+
+  /**
    * Asks for more of a pool of memory that the machines of a node share. What is granted counts
    * until the next {@link #nowHolds}. The checker always grants it, so treat a refusal exactly as
    * you treat a limit of your own, which a check can make small.

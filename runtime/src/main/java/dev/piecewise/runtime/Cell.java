@@ -228,6 +228,11 @@ final class Cell implements Context {
   }
 
   @Override
+  public long elapsedMillis() {
+    return Uptime.SYSTEM.getAsLong();
+  }
+
+  @Override
   public boolean tryToReserve(String pool, long bytes) {
     MemoryPool.Share share = shares.get(pool);
     return share == null || share.tryToReserve(bytes);

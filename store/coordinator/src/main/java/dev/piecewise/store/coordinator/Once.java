@@ -89,7 +89,7 @@ final class Once implements Errand {
 
   @Override
   public boolean isStale(Context context) {
-    return mayGoStale() && context.clockMillis() >= transaction.staleAtMillis();
+    return mayGoStale() && context.elapsedMillis() >= transaction.staleAtMillis();
   }
 
   @Override

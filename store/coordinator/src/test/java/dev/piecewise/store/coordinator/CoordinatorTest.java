@@ -367,6 +367,16 @@ class CoordinatorTest {
     assertThat(rig.sent(Shard.Dated.class)).map(Shard.Dated::generation).containsExactly(0L, 7L);
   }
 
+  /** As when a clock that was ahead is corrected just as its machine wakes. */
+  @Test
+  void aClockThatIsSetBackDoesNotMakeATransactionYounger() {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.pass(5);
+    rig.stepClock(-5);
+    refuseClaim();
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
   private void refuseClaim() {
     Shard.Prepare prepare = rig.sent(Shard.Dated.class).getLast().prepare();
     rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));

@@ -35,6 +35,7 @@ final class Rig implements Context {
 
   private Object timer;
   private long nowMillis;
+  private long clockStepMillis;
 
   Rig(ShardMap map) {
     coordinator = new Coordinator(map, SETTINGS);
@@ -46,6 +47,10 @@ final class Rig implements Context {
 
   void tell(Object message) {
     coordinator.receive(message, this);
+  }
+
+  void stepClock(long millis) {
+    clockStepMillis += millis;
   }
 
   void pass(int millis) {
@@ -102,6 +107,11 @@ final class Rig implements Context {
 
   @Override
   public long clockMillis() {
+    return nowMillis + clockStepMillis;
+  }
+
+  @Override
+  public long elapsedMillis() {
     return nowMillis;
   }
 

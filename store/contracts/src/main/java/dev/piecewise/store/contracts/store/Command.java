@@ -18,7 +18,7 @@ public sealed interface Command {
    * is always given as {@code CONDITION}. A resend is a request with the same id and operations,
    * whatever its deadline.
    *
-   * @param staleAtMillis by the coordinator's own clock, when the request has waited on its node
+   * @param staleAtMillis by the coordinator's elapsed time, when the request has waited on its node
    *     for so long that the outcome of a copy might be forgotten before it ran. No attempt begins
    *     from then on
    */

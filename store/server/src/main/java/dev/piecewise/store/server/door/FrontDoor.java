@@ -2,6 +2,7 @@ package dev.piecewise.store.server.door;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;

@@ -71,10 +71,7 @@ final class InputAge extends ChannelInboundHandlerAdapter {
   static Parsed stamp(Parsed request, long since, Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
     if (age != null && request instanceof Call.Concurrent(Command.RunOnce transaction)) {
-      // The wall clock is read first, so that a pause between the two readings counts.
-      long wallMillis = System.currentTimeMillis();
-      long waited = age.uptime.getAsLong() - since;
-      return new Call.Concurrent(transaction.staleAt(wallMillis + age.longestWaitMillis - waited));
+      return new Call.Concurrent(transaction.staleAt(since + age.longestWaitMillis));
     }
     return request;
   }

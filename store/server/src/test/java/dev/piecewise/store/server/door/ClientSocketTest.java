@@ -117,7 +117,7 @@ class ClientSocketTest {
 
     answerAll();
     var transaction = (RunOnce) ((Call.Concurrent) lastCall).command();
-    assertThat(transaction.staleAtMillis()).isLessThan(System.currentTimeMillis());
+    assertThat(transaction.staleAtMillis()).isLessThan(uptime.get());
   }
 
   private void passSeconds(int count) {

@@ -144,7 +144,7 @@ final class Doorstep implements AutoCloseable {
     @Override
     public void receive(Store.Request request, Context context) {
       if (request.command() instanceof Command.RunOnce once) {
-        long leftMillis = once.staleAtMillis() - context.clockMillis();
+        long leftMillis = once.staleAtMillis() - context.elapsedMillis();
         boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;
         Answer answer = fresh ? new Answer.Committed(List.of()) : new Answer.TryAgain();
         context.send(request.client(), new Store.Reply(request.tag(), answer));

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,8 +19,6 @@ class InputAgeTest {
   private static final long WAIT_MILLIS = 60_000;
 
   private long nowMillis;
-  private long wallMillis;
-  private long suspendedMillis;
   private final EmbeddedChannel channel =
       new EmbeddedChannel(new InputAge(Duration.ofMillis(WAIT_MILLIS), () -> nowMillis));
 
@@ -59,18 +56,6 @@ class InputAgeTest {
   }
 
   @Test
-  void aSuspensionCountsAndAClockThatIsSetDoesNot() {
-    var uptime =
-        new Uptime(
-            () -> nowMillis, () -> wallMillis, () -> OptionalLong.of(nowMillis + suspendedMillis));
-    wallMillis += WAIT_MILLIS;
-    assertThat(uptime.getAsLong()).isZero();
-    wallMillis += WAIT_MILLIS;
-    suspendedMillis += WAIT_MILLIS;
-    assertThat(uptime.getAsLong()).isEqualTo(WAIT_MILLIS);
-  }
-
-  @Test
   void aRealDoorTellsEachTransactionWhenItWillBeStale(@TempDir Path folder) throws IOException {
     try (var door = new Doorstep(folder, 1, 1 << 20)) {
       assertThat(door.connect().send("TXN t DEL k\r\n").lines(1)).containsExactly("+COMMITTED");
@@ -85,13 +70,13 @@ class InputAgeTest {
     return accepted;
   }
 
-  private static boolean readsStale(EmbeddedChannel from) {
+  private boolean readsStale(EmbeddedChannel from) {
     from.pipeline().fireChannelRead(Unpooled.buffer(8).writeByte(0));
     var call = new Call.Concurrent(new RunOnce(Bytes.of("t"), RunOnce.NO_DEADLINE, List.of()));
     var stamped =
         (RunOnce)
             ((Call.Concurrent) InputAge.stamp(call, InputAge.ofLatestRead(from), from)).command();
-    return stamped.staleAtMillis() <= System.currentTimeMillis();
+    return stamped.staleAtMillis() <= nowMillis;
   }
 
   private void run(long millis) {

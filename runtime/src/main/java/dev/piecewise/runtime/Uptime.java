@@ -1,4 +1,4 @@
-package dev.piecewise.store.server.door;
+package dev.piecewise.runtime;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,8 +12,8 @@ import java.util.function.Supplier;
  * set. The monotonic clock stands still during a suspension. So whenever the wall clock has moved
  * against it, Linux is asked for the time since it booted, which tells the two cases apart.
  */
-final class Uptime implements LongSupplier {
-  static final Uptime SYSTEM =
+public final class Uptime implements LongSupplier {
+  public static final Uptime SYSTEM =
       new Uptime(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis, Uptime::sinceBoot);
 
   private static final long NOTICED_MILLIS = 250;
