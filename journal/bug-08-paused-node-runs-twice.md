@@ -51,7 +51,7 @@ The coordinator also measured staleness by the wall clock, so a clock that was s
 
 **Tests.** `ParticipantTest.aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused`, `CoordinatorTest.aClaimNamesTheGenerationThatItsOwnShardLastToldOf` and `aClockThatIsSetBackDoesNotMakeATransactionYounger` each fail
 without their part of the fix. The two older tests of staleness in `CoordinatorTest` now look for a dated prepare, and those in `InputAgeTest` and `ClientSocketTest` compare with elapsed time. They demand the same.
-The test of `Uptime` moved with it to `runtime`. Only the door gives a `TXN` a limit, so no check of the checker sends a dated prepare.
+The test of `Uptime` moved with it to `runtime`. The script that had shown the bug in two runs of three applied the transfer once in three of three. Only the door gives a `TXN` a limit, so no check of the checker sends a dated prepare.
 
 **Cost.** Two new messages, and a few bytes for each `TXN`. Once a shard is older than 1.5 times the retention time, it refuses the first claims of each coordinator in each generation, which by default lasts 15 minutes.
 Those take a look at the id and a second attempt, so about three times as long. A `TXN` that has become stale by then gets `-TRYAGAIN`.
