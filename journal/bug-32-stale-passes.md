@@ -12,7 +12,18 @@ A replay in which no step is possible is undecided, an undecided replay stays so
 
 **Cost.** Class files dated in the future keep verdicts from being remembered.
 
-**Left.** A trace that is stale only in part still passes `staysFixed`. A fix also makes later steps impossible, so the two cannot be told apart without the bug.
-For the store's traces, `OldBugsTest` puts each bug back.
+## A trace that was stale in part
 
-**Review.** An independent review reran the script, which passes. `known-issues/run B32` shows what is left: a message changes, the bug stays, and the old trace replays with exit code 0.
+**How it showed.** A message changed and the bug stayed. The old trace no longer reached the bug, and `replay` exited with 0. A renamed promise of progress was not judged at all.
+
+**Cause.** A replay that had left its trace and broken nothing counted as a pass. A fix and an unrelated change both make a replay diverge, and only the bug itself tells them apart.
+
+**Fix.** A replay holds only if it comes to its last step just as before, and takes it. Otherwise `replay` is inconclusive, with exit code 3. If a patch of the trace's name puts the bug back,
+`staysFixed` plants it and requires the trace to catch it, however the replay diverges without it. If there is no patch, the replay must hold. A trace whose promise of progress is gone is undecided.
+
+**Tests.** The last three of `StaleTraceTest`. The case that was kept under `known-issues` no longer shows the bug.
+
+**Cost.** The trace of a fix that changes earlier steps needs its patch, and a plain `replay` of it exits with 3. Planting the store's 34 bugs added about 100 s to the tests on four busy cores.
+`OldBugsTest` still does the same through the launcher.
+
+**What a pass means.** Without a patch, it says that this one run no longer breaks its promise. Whether another run does is for the check itself to say.

@@ -5,11 +5,13 @@ import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.DynamicTest;
@@ -44,7 +46,11 @@ public final class CheckTests {
     return result;
   }
 
-  /** A test for each trace in a folder: following it as far as possible must break nothing. */
+  /**
+   * A test for each trace in a folder. Following it as far as possible must break nothing. If a
+   * patch of the same name puts its bug back, it must still catch that. Without one it must still
+   * be the same run, up to its last step.
+   */
   public static Stream<DynamicTest> staysFixed(Suite suite, Path folder) {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(file -> file.toString().endsWith(".trace")).sorted().toList().stream()
@@ -57,7 +63,7 @@ public final class CheckTests {
     }
   }
 
-  private static void assertFixed(Suite suite, Path file) {
+  private static void assertFixed(Suite suite, Path file) throws IOException, InterruptedException {
     String name = TraceFile.read(file).check();
     Replay replay =
         suite
@@ -66,5 +72,18 @@ public final class CheckTests {
             .replay(file);
     Assertions.assertTrue(replay.violation().isEmpty(), replay::report);
     Assertions.assertNotEquals(Replay.Outcome.UNDECIDED, replay.outcome(), replay::report);
+    Optional<Patch> bug = Relapse.patchOf(file);
+    if (bug.isPresent()) {
+      Relapse relapse = Relapse.of(suite, file, bug.get());
+      Assertions.assertTrue(
+          relapse.caught(),
+          () -> relapse.report() + "The trace no longer catches the bug of " + bug.get().file());
+    } else {
+      Assertions.assertTrue(
+          replay.holds(),
+          () ->
+              replay.report()
+                  + "\nPut a patch of the same name beside it, which puts the bug back.");
+    }
   }
 }

@@ -96,6 +96,16 @@ public final class Patch {
     return field("Tags").map(words -> List.of(words.split("[\\s,]+"))).orElse(List.of());
   }
 
+  /** The nearest folder above the patch that has all the files which it changes. */
+  public Path root() {
+    for (Path above = file.toAbsolutePath(); above != null; above = above.getParent()) {
+      if (hunks.stream().map(Hunk::file).map(above::resolve).allMatch(Files::isRegularFile)) {
+        return above;
+      }
+    }
+    throw new BadPatch(name() + " no longer applies: no folder above it has its files");
+  }
+
   /** The new text of each file that this changes. Nothing is written. */
   public Map<Path, String> applyTo(Path root) throws IOException {
     var texts = new LinkedHashMap<Path, String>();

@@ -141,10 +141,14 @@ record Evidence(Violation violation, Path file) {
       throw new Counterexample(thrown.violation, world.history().steps());
     }
     for (Condition done : check.finishes()) {
-      if (headline.equals("progress: " + done.name()) || headline.equals("progress: undecided")) {
+      if (asksFor(headline, done)) {
         Progress.judge(session, world.history().steps(), done);
       }
     }
+  }
+
+  static boolean asksFor(String headline, Condition done) {
+    return headline.equals("progress: " + done.name()) || headline.equals("progress: undecided");
   }
 
   /** The predicates in a headline that no step tests, as it does the invariants. */

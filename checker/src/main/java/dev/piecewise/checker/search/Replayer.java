@@ -55,6 +55,11 @@ public final class Replayer {
     if (world.dyingNode().isEmpty()) {
       Evidence.judgeEnd(session, world, trace.headline());
     }
+    if (trace.headline().startsWith("progress: ")
+        && session.check.finishes().stream()
+            .noneMatch(it -> Evidence.asksFor(trace.headline(), it))) {
+      throw new GaveUp("the check no longer has the trace's promise of progress");
+    }
     return world;
   }
 }

@@ -14,6 +14,7 @@ public final class Retelling {
   private final StringBuilder report = new StringBuilder();
   private int step;
   private boolean anyTaken;
+  private boolean allTaken = true;
   private int divergedAt;
   private String divergence;
 
@@ -24,6 +25,7 @@ public final class Retelling {
   /** The trace's next step cannot be taken. */
   public void impossible(Trace.Entry entry, List<?> possible) {
     step++;
+    allTaken = false;
     diverge(
         "\""
             + entry.input()
@@ -77,6 +79,14 @@ public final class Retelling {
     boolean undecided = outcome == Replay.Outcome.UNDECIDED;
     report.append('\n').append(divergence == null ? sentence : divergence);
     report.append(divergence != null && undecided ? "\n" + sentence : "");
+    boolean held = outcome == Replay.Outcome.HELD;
+    boolean strayed = divergence != null && (!allTaken || divergedAt < trace.entries().size());
+    if (held && strayed) {
+      report.append(
+          "\n"
+              + "Nothing goes wrong after that, but this is another run, and the bug may still be"
+              + " there.");
+    }
     if (violation != null) {
       report
           .append(divergence == null ? "\n" : "\nGoing on from there leads to a violation.\n")
@@ -90,6 +100,7 @@ public final class Retelling {
         divergence == null || undecided ? outcome : Replay.Outcome.DIVERGED,
         divergence == null ? step : divergedAt,
         Optional.ofNullable(violation),
+        held && !strayed,
         report.toString().strip());
   }
 }

@@ -26,8 +26,9 @@ import picocli.CommandLine.Parameters;
     name = "replay",
     description = {
       "Re-runs a trace step for step, and exits with 1 if the violation recurs.",
-      "If the code has changed, says at which step the run diverges. For a check from your own"
-          + " project, put its classes in PIECEWISE_CLASSPATH."
+      "If the code has changed, says at which step the run diverges. One that leaves the trace and"
+          + " breaks nothing is inconclusive. For a check from your own project, put its classes in"
+          + " PIECEWISE_CLASSPATH."
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TRACE")
@@ -45,7 +46,7 @@ public final class ReplayCommand implements Callable<Integer> {
       System.out.println(replay.report());
       return replay.violation().isPresent()
           ? Exit.FAILED
-          : replay.outcome() == Replay.Outcome.UNDECIDED ? Exit.INCONCLUSIVE : Exit.HELD;
+          : replay.holds() ? Exit.HELD : Exit.INCONCLUSIVE;
     } catch (DamagedTrace damaged) {
       throw new Exit(Exit.BAD_INPUT, damaged.getMessage());
     } catch (Lost lost) {
