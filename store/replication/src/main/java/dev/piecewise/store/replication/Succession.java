@@ -114,7 +114,9 @@ final class Succession {
         steadyBeats == handBackBeats
             && wanted.isEmpty()
             && isSettled()
-            && preferred.keepsUpWith(log.lastIndex());
+            && preferred.keepsUpWith(log.lastIndex())
+            // One whose disk hangs still answers, but syncs nothing and could not be elected.
+            && preferred.matched() >= log.lastMark().index();
     return ready ? preferred.node() : NOBODY;
   }
 

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Three real replicas, driven by hand, while a sole member brings in the other two. */
+/** Three real replicas, driven by hand through elections. */
 class GuestElectionTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 
@@ -55,6 +55,33 @@ class GuestElectionTest {
       nodes.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
     }
     assertThat(isAnyElected()).isTrue();
+  }
+
+  @Test
+  void theLeadIsNotHandedBackToAMemberWhoseDiskHangs() {
+    nodes.forEach(Node::boot);
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Found(ALL)));
+    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    beat(5);
+    Node preferred = nodes.getFirst();
+    assertThat(preferred.replica.status().elected()).isTrue();
+
+    preferred.syncs = false;
+    preferred.hears = 0;
+    nodes.get(2).fire(Reminder.Plain.TIMEOUT);
+    nodes.get(1).fire(Reminder.Plain.TIMEOUT);
+    assertThat(nodes.get(1).replica.status().elected()).isTrue();
+
+    preferred.hears = Integer.MAX_VALUE;
+    beat(4 * ReplicationSettings.standard().timing().handBackBeats());
+    assertThat(nodes.get(1).replica.status().elected()).isTrue();
+  }
+
+  private void beat(int times) {
+    for (int beat = 0; beat < times; beat++) {
+      nodes.forEach(node -> node.fire(Reminder.Plain.HEARTBEAT));
+    }
   }
 
   private boolean isAnyElected() {
