@@ -83,23 +83,23 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B55 | [One wrong clock starves a busy key](bug-55-one-wrong-clock-starves-a-key.md) | Open |
 | B56 | [A pipeline that was written before it was read hung for ever](bug-56-write-then-read.md) | Fixed |
 | B57 | [A bulk load of fresh ids was shed](bug-57-bulk-load-is-shed.md) | Fixed |
-| B58 | [A coordinator that is added to the description ends all repairs](bug-58-coordinator-added-to-the-description.md) | Open |
+| B58 | [A coordinator that is added to the description ends all repairs](bug-58-coordinator-added-to-the-description.md) | Fixed |
 | B59 | [A node that had joined went back to its peers' old addresses](bug-59-old-addresses.md) | Fixed |
 | B60 | [The first node of a cluster that grew never repaired damage](bug-60-first-node-never-repairs.md) | Fixed |
 | B61 | [Bug 61: `down` said "Stopped" while a node ran](bug-61-down-left-nodes-running.md) | Fixed |
 | B62 | [A node keeps a route to a child that `recover` rolled back](bug-62-route-to-a-rolled-back-child.md) | Open |
-| B63 | [`status` gives the wrong cure for a fenced process](bug-63-wrong-cure-for-a-fenced-process.md) | Open |
+| B63 | [`status` gives the wrong cure for a fenced process](bug-63-wrong-cure-for-a-fenced-process.md) | Fixed |
 | B64 | [One cut link keeps a key locked](bug-64-one-cut-link-locks-a-key.md) | Open |
 | B65 | [Bug 65: errors printed no JSON under `--json`](bug-65-errors-without-json.md) | Fixed |
 | B66 | [Replies that waited for earlier ones ran a node out of heap](bug-66-held-replies.md) | Fixed |
-| B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Open |
+| B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Fixed |
 | B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Open |
-| B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Partly fixed |
+| B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Fixed |
 | B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Open |
 | B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |
 | B72 | [`client_info()` of redis-py failed](bug-72-client-info.md) | Fixed |
-| B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Open |
-| B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Open |
+| B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Partly fixed |
+| B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Fixed |
 | B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
 | B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Partly fixed |
 | B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Open |

@@ -1,13 +1,18 @@
 # B63. `status` gives the wrong cure for a fenced process
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
-**How it shows.** A node is paused and replaced. The replacement is stopped, a second node restarts, and the first process is kept. The shard stays `unavailable` until
+**How it showed.** A node is paused and replaced. The replacement is stopped, a second node restarts, and the first process is kept. The shard stays `unavailable` until
 that process is restarted, but `status` does not name it, and says "Wait for an election".
 
 **Cause.** The wait is intended, since the process cannot tell a stopped replacement from one that is cut off. But `ReplicaCondition` sees fencing only beside a leader,
 and there is none.
 
-**The test.** `known-issues/run B63` runs [fenced-process-is-kept.py](../known-issues/scripts/fenced-process-is-kept.py), which is expected to fail.
+**Fix.** Without a leader, a process counts as fenced if any fellow has registered a later one. The cure is to restart it once no other process has its id, and `recover` is not offered for that.
 
-**The fix left to try.** Compare each process with the latest registration that any member knows, and advise its restart.
+**Two other cures were wrong.** An erased node waits for the founders in its description, and `status` advised to start or give up those that had been removed. It now leaves them out. And while the directory is out,
+the nodes that answer may [know nothing of newer ones](bug-76-every-topology-is-damaged.md). So any advice to `recover` the directory now says to start every node that has its disk first, listed or not.
+
+**Tests.** `SurveyTest` has a case for each of the three, and each fails without its fix. The script passes.
+
+**Cost.** None.

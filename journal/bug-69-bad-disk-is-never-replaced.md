@@ -1,17 +1,24 @@
 # B69. A node with a hung disk is never replaced
 
-**State: open.** An independent review found it at faa236d. Its other half, a node with a bad sector, is fixed, and described below.
+**State: fixed.** An independent review found it at faa236d. Its other half, a node with a bad sector, is described below.
 
-**How it shows.** A node's syncs block, with a spare node at hand and a repair time of 15 s. After 75 s it is `down`, and its shards are still `degraded`. An ordinary
+**How it showed.** A node's syncs block, with a spare node at hand and a repair time of 15 s. After 75 s it is `down`, and its shards are still `degraded`. An ordinary
 restart of a second node can then stop a shard.
 
 **Cause.** `Roll` counts any report as health, unless the topology has just changed.
 
-**The test.** `known-issues/run B69` runs [bad-sector-or-hung-disk.py](../known-issues/scripts/bad-sector-or-hung-disk.py), which is expected to fail.
+There was a second cause, which only the script showed once the first was gone. The hung node was the directory's preferred leader, and still answered heartbeats. So the leader handed the lead back to it every ten seconds,
+the election failed, and each new reign began to count the node's silence from zero.
 
-**The fix left to try.** Let a node's report say whether its disk hangs, and count a node as dead once it has hung for the repair time.
+**Fix.** A host does not report while its node's disk hangs (`Context.isDiskHung`), so it is replaced like a dead node. A leader hands the lead back only to a member that has synced the log's last mark,
+and each term begins with one.
 
-## The fixed half: a bad sector kept its node restarting for ever
+**Tests.** `HostTest.aHostReportsUnlessItsDiskHangs` and `GuestElectionTest.theLeadIsNotHandedBackToAMemberWhoseDiskHangs` fail without their fixes. The script passes.
+
+**Cost.** A disk that hangs for the repair time costs a copy of its replicas. The directory takes its node for down, so `recover --lost` no longer waits for it to fall silent. The traces
+`handover-to-an-empty-disk` and `former-replicas-elect-a-leader` had an earlier hand-over, and were found anew with the same patches and violations.
+
+## The other half: a bad sector kept its node restarting for ever
 
 **How it showed.** Every read of one sector in one table file failed. The node stopped for its disk, started again, met the sector again, and was never repaired.
 

@@ -1,15 +1,31 @@
 # B73. Two old deaths turn a restart into a lasting outage
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed where six live nodes remain that were never absent, and open in smaller clusters.** An independent review found it at faa236d.
 
-**How it shows.** Two nodes die, one after the other, and their replicas are made elsewhere. All is `healthy`. Then two or three of the directory's nodes restart together
+**How it showed.** Two nodes die, one after the other, and their replicas are made elsewhere. All is `healthy`. Then two or three of the directory's nodes restart together
 on intact disks. The directory, and each shard with two replicas on those nodes, stay `unavailable` until `recover` is run. Among hundreds of machines, two are nearly
 always dead.
 
 **Cause.** `TopologySync` waits for all but one of the nodes that *may* hold replicas. A node that was repaired away stays such a node for ever, unless the operator
 removes it.
 
-**The test.** `known-issues/run B73` runs [two-old-deaths.py](../known-issues/scripts/two-old-deaths.py), which is expected to fail.
+**Fix.** Each member now has a *presence*, which `Absences` keeps. When two or more dead nodes hold nothing, the directory marks them `ABSENT`, and `TopologySync` does not wait for those.
+A node that reports again becomes `RETURNING`, and is awaited again. Once every node of the directory has stored that, it is `RETURNED`, and may hold shards.
 
-**The fix left to try.** Let the directory stop counting a node that is dead and has held nothing for some time, in a way that is as final as `remove`, and that still
-lets the machine rejoin when it returns. Until then `status` should say, while all is well, that two such nodes exist.
+**Why that is as safe as before.** The plain form of this fix is not. An old disk may call two nodes absent that have since returned and taken its shard, and the [argument](former-replicas.md) needs
+one of those two to answer. So the directory's nodes answer for them. The directory is only ever given to nodes that were never absent, so the old disk waits for all of those but one. At most one has a
+damaged disk, so a third tells of the return, and from then on the returned nodes are awaited. If the directory itself has gone to nodes that the old disks have never heard of, that is
+[B26](bug-26-former-nodes-that-are-cut-off.md). The host of a sole member, and a folder whose founding is unconfirmed, still wait for absent nodes. This is an argument only: no check has enough nodes to reach an absence.
+
+**Tests.** Three of the four cases of `AbsencesTest` fail without the fix; the other shows the limit below. The script `two-old-deaths.py`, on twelve nodes, healed 7 s after the restart.
+
+**Cost.** Members have one more field, so folders are in format 5. A node that was absent never holds the directory again: `move` refuses that, and a repair of the directory needs a spare that was never absent,
+or a new node. Six traces were edited to name the new field, and `NodeTest` expects the new format. A forced recovery does not heed the rule when it places a new directory.
+
+**What remains.** So that the directory keeps its spares, a node is marked absent for the first time only while six others are up that never were. A smaller cluster still needs `drain` and `remove` for its dead.
+Some limit is needed. Of five nodes, let two be absent, return, and be given the directory and the shard, and then restore the other three and cut them off. They see what they would see after a power cut. So either
+they wait, or the two that returned can never replace a node of the directory, which then has no spare at all.
+
+**The test of the remainder.** `known-issues/run B73` runs [two-old-deaths.py](../known-issues/scripts/two-old-deaths.py) on six nodes, which is expected to fail.
+
+**The fix left to try.** Let the operator choose that loss of spares in a small cluster.
