@@ -1,15 +1,18 @@
-# B68. `recover` never ends if a splitting shard or its child has lost all replicas
+# B68. `recover` never ended if a splitting shard or its child had lost all replicas
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
-**How it shows.** A shard that was itself made by a split loses its three nodes during its own copy. Each `recover` times out, the shard's slots never take a write again,
-and no shard is reconciled. It also times out if a child's three nodes are lost just after the hand-over, although a replica of the parent still has every row.
+**How it showed.** A shard that was itself made by a split lost its three nodes during its own copy. Each `recover` timed out, and the shard's slots never took a write again.
+It also timed out if a child's three nodes were lost just after the hand-over, although a replica of the parent still had every row.
 
-**Cause.** `RecoveryAdmin` waits for the child, which gets no new nodes and is dropped only when the parent answers `CallOff`. An emptied parent owns no slots until
-reconciliation, so it does not take that order. A parent that has bequeathed answers only once the child has (`Splitting`).
+**Cause.** `recover` waits for a receiving child. That got no new nodes, and was dropped only when the parent answered `CallOff`. An emptied parent owns no slots until
+reconciliation, so it does not take that order. A parent that has bequeathed answers only once the child has.
 
-**The test.** `known-issues/run B68` runs [lost-while-a-child-splits.py](../known-issues/scripts/lost-while-a-child-splits.py), which is expected to fail. It covers the
-lost parent.
+**Fix.** The directory gives a receiving child whose nodes are all removed new ones, as it does a lost shard, and the split goes on under a new epoch. `recover` forces the child empty, and then its parent.
+The parent copies the rows that it has, by the steps that already repeat a split which the topology has lost. That closes both routes, so `CallOff` is unchanged. Letting a parent without slots answer it
+was the other option. But that parent cannot store that the split is off, and a deposed leader from before it had its slots would give the same answer.
 
-**The fix left to try.** Let `CallOff` need no slots, and answer `SplitOff` if the shard owns none. With a trial of that the script passed, but the test suite was not run
-on it. For the lost child, give a receiving child with no host left new nodes, keeping its epoch, so that `recover` forces it empty and the parent copies again.
+**Tests.** `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost`, and `ForemanTest` for a lost child of a parent that lives.
+
+**Cost.** Such a split is now finished, where it was rolled back. `recover` counts the child as an empty shard, so it may list transactions in its slots that the parent still has.
+Attempts that were undecided at the hand-over are not copied a second time; they are among those listed.

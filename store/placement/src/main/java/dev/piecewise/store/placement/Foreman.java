@@ -159,16 +159,26 @@ final class Foreman {
     Drains.endFinished(register);
   }
 
-  /** With no replica left there is nobody to agree to a move, and nothing to copy. */
+  /**
+   * With no replica left there is nobody to agree to a move, and nothing to copy. A split goes on
+   * to a new child, since its parent may have given the slots up or be unable to say.
+   */
   private void replaceLostShards(Context context) {
-    for (Group shard : register.draft().shards()) {
-      if (register.draft().remaining(shard.hosts()).isEmpty()) {
+    for (Group shard : register.draft().groups()) {
+      Optional<Group.Receiving> split =
+          shard.task().filter(Group.Receiving.class::isInstance).map(Group.Receiving.class::cast);
+      if ((shard.share().isPresent() || split.isPresent())
+          && register.draft().remaining(shard.hosts()).isEmpty()) {
         new Loads(register.draft(), roll::isUp, settings.replicas())
             .mend(List.of(), _ -> true)
             .ifPresent(
                 nodes -> {
-                  register.put(shard.settledOn(nodes, false));
-                  end(shard, new Outcome.RolledBack());
+                  if (split.isPresent()) {
+                    register.put(Group.unborn(shard.id(), nodes, split.get()));
+                  } else {
+                    register.put(shard.settledOn(nodes, false));
+                    end(shard, new Outcome.RolledBack());
+                  }
                   context.mark("lost shard replaced");
                 });
       }

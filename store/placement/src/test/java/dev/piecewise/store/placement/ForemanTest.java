@@ -1,0 +1,55 @@
+package dev.piecewise.store.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ForemanTest {
+  private static final PlacementSettings SETTINGS =
+      PlacementSettings.production(60, Optional.empty());
+
+  /** A parent that has given its slots up cannot call the split off, and waits for a child. */
+  @Test
+  void aReceivingChildWhoseNodesAreAllRemovedGetsNewOnes() {
+    List<Member> members = IntStream.range(0, 6).mapToObj(ForemanTest::member).toList();
+    List<Integer> survivors = List.of(0, 1, 2);
+    Chart founding = Chart.founding(members, survivors, ShardMap.even(List.of(survivors)));
+    var register = new Register(1, founding, List.of(), SETTINGS);
+    var split = new Group.Receiving(0, 8192);
+    register.put(Group.unborn(1, List.of(3, 4, 5), split));
+    members
+        .subList(3, 6)
+        .forEach(it -> register.putMember(it.id(), it.addresses(), Member.Role.REMOVED));
+    var roll = new Roll(register, SETTINGS.patience());
+    survivors.forEach(node -> roll.hear(node, 0, 0));
+
+    new Foreman(register, roll, SETTINGS).giveUpOnTheDead(ignoringMarks());
+
+    Group child = register.draft().group(1).orElseThrow();
+    assertThat(child.members()).containsExactlyInAnyOrderElementsOf(survivors);
+    assertThat(child.task()).contains(split);
+  }
+
+  private static Member member(int id) {
+    return new Member(
+        id,
+        ShardMap.FOUNDING,
+        new Member.Addresses("client " + id, "peer " + id),
+        Member.Role.HOLDER);
+  }
+
+  private static Context ignoringMarks() {
+    return (Context)
+        Proxy.newProxyInstance(
+            Context.class.getClassLoader(), new Class<?>[] {Context.class}, (_, _, _) -> null);
+  }
+}
