@@ -87,13 +87,13 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B59 | [A node that had joined went back to its peers' old addresses](bug-59-old-addresses.md) | Fixed |
 | B60 | [The first node of a cluster that grew never repaired damage](bug-60-first-node-never-repairs.md) | Fixed |
 | B61 | [Bug 61: `down` said "Stopped" while a node ran](bug-61-down-left-nodes-running.md) | Fixed |
-| B62 | [A node keeps a route to a child that `recover` rolled back](bug-62-route-to-a-rolled-back-child.md) | Open |
+| B62 | [A node keeps a route to a child that `recover` rolled back](bug-62-route-to-a-rolled-back-child.md) | Fixed |
 | B63 | [`status` gives the wrong cure for a fenced process](bug-63-wrong-cure-for-a-fenced-process.md) | Open |
 | B64 | [One cut link keeps a key locked](bug-64-one-cut-link-locks-a-key.md) | Open |
 | B65 | [Bug 65: errors printed no JSON under `--json`](bug-65-errors-without-json.md) | Fixed |
 | B66 | [Replies that waited for earlier ones ran a node out of heap](bug-66-held-replies.md) | Fixed |
 | B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Open |
-| B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Open |
+| B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Fixed |
 | B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Partly fixed |
 | B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Open |
 | B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |

@@ -1,12 +1,17 @@
-# B62. A node keeps a route to a child that `recover` rolled back
+# B62. A node kept a route to a child that `recover` rolled back
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
-**How it shows.** Parent and child are lost just after one coordinator has learned of the split, which `recover` then rolls back. With all shards `healthy`, that node
-answers `-TRYAGAIN` for the child's slots until it is restarted.
+**How it showed.** Parent and child were lost just after one coordinator had learned of the split, which `recover` then rolled back. With all shards `healthy`, that node
+answered `-TRYAGAIN` for the child's slots until it was restarted.
 
-**Cause.** `Coordinator` merges each new map into its own, so it can never drop a route that only it remembers.
+**Cause.** `Coordinator` merged each new map into its own, so it could never drop a route that only it remembered.
 
-**The test.** `known-issues/run B62` runs [writes-during-recover.py](../known-issues/scripts/writes-during-recover.py), which is expected to fail. It depends on a race.
+**Fix.** A map from the node's host replaces the coordinator's slots. Only newer news of a shard's nodes is kept. A recovery always changes the topology, so this also reaches a node that was away meanwhile.
 
-**The fix left to try.** Replace the coordinator's map, and do not merge it, when the topology's epoch skips.
+Such a coordinator could also cut an attempt into two parts that now belong to one shard. A shard has one vote for an attempt, so its yes to one part passed for the other, and it committed half.
+A shard now refuses an attempt that has another part in its own slots.
+
+**Tests.** `CoordinatorTest.aRouteThatTheNextTopologyLacksIsDroppedButNewerNodesAreKept` and `ReconciliationTest.anAttemptWithTwoPartsOnOneShardIsRefused`.
+
+**Cost.** If the topology changes for another reason between a hand-over and the directory's record of it, a coordinator has to learn the child's route from the parent again.

@@ -76,7 +76,7 @@ public final class Coordinator implements Machine<Object> {
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Shard.Reply reply -> hear(reply, context);
-      case ShardMap map -> adopt(routes.map().with(map), context);
+      case ShardMap map -> adopt(withKnownNodes(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);
     }
     moveOn(context);
@@ -116,6 +116,18 @@ public final class Coordinator implements Machine<Object> {
         admission.heardOf(hint.shard(), context);
       }
     }
+  }
+
+  /**
+   * The topology replaces the routes that only shards have told of, since a forced recovery may
+   * have undone their splits. If it has not, the parent tells the route again.
+   */
+  private ShardMap withKnownNodes(ShardMap topology) {
+    ShardMap map = topology;
+    for (ShardMap.Owner owner : routes.map().owners()) {
+      map = map.with(owner);
+    }
+    return map;
   }
 
   private void adopt(ShardMap map, Context context) {

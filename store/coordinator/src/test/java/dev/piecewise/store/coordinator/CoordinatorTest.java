@@ -79,6 +79,22 @@ class CoordinatorTest {
   }
 
   @Test
+  void aRouteThatTheNextTopologyLacksIsDroppedButNewerNodesAreKept() {
+    ShardMap topology = rig.coordinator.map();
+    var moved = new ShardMap.Owner(1, List.of(3, 4, 9), 2);
+    rig.tell(
+        new Shard.Rerouted(
+            new ShardMap.Range(1, 8191, new ShardMap.Owner(2, List.of(6, 7, 8), 1), 1)));
+    rig.tell(new Shard.Relocated(moved));
+
+    rig.tell(topology);
+    rig.ask(TRANSFER);
+
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3);
+    assertThat(rig.coordinator.map()).isEqualTo(topology.with(moved));
+  }
+
+  @Test
   void aReplicaThatWasLeftBehindShowsTheWayToTheNewOnes() {
     rig.ask(TRANSFER);
     rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));

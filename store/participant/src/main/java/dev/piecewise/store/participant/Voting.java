@@ -68,6 +68,9 @@ final class Voting {
       turnAway(ticket, context);
     } else if (!wanted || answeredFromRecord(ticket, context)) {
       admission.finish(ticket);
+    } else if (hasAnotherPartHere(ticket)) {
+      context.mark("refused an attempt from an undone split");
+      refuse(ticket, Vote.Refused.CONFLICT, context);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
     } else if (locks.isClaimed(ticket)) {
@@ -146,6 +149,16 @@ final class Voting {
         refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
       }
     }
+  }
+
+  /** Only after a forced recovery has undone a split. One vote would then pass for both parts. */
+  private boolean hasAnotherPartHere(Ticket ticket) {
+    for (int slot : ticket.slots) {
+      if (slot != ticket.part.slot() && estate.owns(slot)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isStray(Ticket ticket) {

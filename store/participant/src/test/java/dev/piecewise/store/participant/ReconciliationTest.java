@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Outcome;
@@ -138,6 +139,22 @@ class ReconciliationTest {
     assertThat(reconcile().repairs())
         .containsExactly(new SlotRepair(UPPER, 1, Optional.of(0), true));
     assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
+  }
+
+  /** Its coordinator knows of a split that has been undone. */
+  @Test
+  void anAttemptWithTwoPartsOnOneShardIsRefused() {
+    found(1, Map.of());
+    var attempt = new Attempt(1, 7, 0);
+    List<Integer> slots = List.of(add(0).slot(), add(2).slot());
+
+    outside()
+        .send(
+            Shard.at(0, 0),
+            new Shard.Prepare(attempt, new Age(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
+    pass(2);
+
+    assertThat(read(KEYS.getFirst())).isEqualTo(value(null));
   }
 
   @Test

@@ -12,7 +12,10 @@ public final class Store {
   public static final Interface<Request> COORDINATOR = Interface.of("coordinator", Request.class);
   public static final Interface<Reply> CLIENT = Interface.of("store client", Reply.class);
 
-  /** Where a coordinator takes maps. It keeps whatever is news to it. */
+  /**
+   * Where a coordinator takes maps. It takes their slots as they are, and the newest nodes that it
+   * knows.
+   */
   public static final Interface<ShardMap> MAP_READER = Interface.of("map reader", ShardMap.class);
 
   private Store() {}
