@@ -13,5 +13,7 @@ until it has missed every named node for five seconds. [The secret](bug-05-open-
 **Cost.** `recover --lost` takes up to six seconds longer, and `status` two seconds longer in this case. The state of such a shard is still shown as `unavailable`, with the words that it may be serving.
 
 **Review.** An independent review started a lost node after the directory had been forced. `recover` then gave up, and left the directory on one replica for good. Forcing cannot be undone, so from
-that step on the command carries on, and the directory removes the nodes without waiting to miss them. Only the review's script shows this. A `recover` that is killed between those two steps does not
-remember that it has passed the first.
+that step on the command carries on, and the directory removes the nodes without waiting to miss them. `RecoverTest.nodesThatWakeAfterTheDirectoryWasForcedAreRemovedAllTheSame` shows this.
+
+A `recover` that was killed between those two steps left the directory on one replica too, if the nodes came back. The next run now sees that the directory's log lacks a member which answers, and has the
+directory move to its own members. `RecoverTest.aDirectoryThatAnInterruptedRunLeftAloneGetsItsMembersBack` shows that. Nothing does it but running `recover` again.

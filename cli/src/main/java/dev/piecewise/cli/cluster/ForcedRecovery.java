@@ -83,6 +83,8 @@ final class ForcedRecovery {
   /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
   private boolean pastReturn;
 
+  private boolean membersRestored;
+
   /** The declaration that has had no outcome yet, or null. */
   private Petition removal;
 
@@ -141,8 +143,13 @@ final class ForcedRecovery {
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      declareLoss();
+      // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
+      lossDeclared = declare(pastReturn && !lost.isEmpty() ? "ABANDONED" : "LOST", lost);
       return Optional.of("the lost nodes to be removed");
+    }
+    if (!membersRestored && lacksAMember(survivorsOf(newest.groups().getFirst()))) {
+      membersRestored = declare("ABANDONED", List.of());
+      return Optional.of("the directory to take its members back");
     }
     // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
     if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
@@ -166,18 +173,24 @@ final class ForcedRecovery {
     }
   }
 
-  /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
-  private void declareLoss() throws InterruptedException {
+  /** Returns whether the directory has taken the declaration. */
+  private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
     if (removal == null) {
-      String verb = pastReturn ? "ABANDONED" : "LOST";
-      removal = new Petition(Stream.concat(Stream.of(verb), lost.stream()).toList(), secret);
+      removal = new Petition(Stream.concat(Stream.of(verb), nodes.stream()).toList(), secret);
     }
     Ruling ruling = removal.put(cluster, ONE_TRY);
-    if (ruling.result() != Ruling.State.PENDING) {
-      Petition.requireDone(ruling);
-      lossDeclared = true;
-      removal = null;
+    if (ruling.result() == Ruling.State.PENDING) {
+      return false;
     }
+    Petition.requireDone(ruling);
+    removal = null;
+    return true;
+  }
+
+  /** An interrupted run may have restarted it without a node that has since come back. */
+  private static boolean lacksAMember(SurvivingReplicas directory) {
+    return directory.logs().stream()
+        .anyMatch(log -> log.leading() && !log.voters().containsAll(directory.nodes()));
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -240,11 +253,7 @@ final class ForcedRecovery {
       }
       return false;
     }
-    int child = views.getFirst().child();
-    return views.stream().anyMatch(OpenSplit::childWaits)
-        || newest.groups().stream()
-            .filter(group -> group.group() == child)
-            .anyMatch(group -> lost.containsAll(group.hosts()));
+    return views.stream().anyMatch(OpenSplit::childWaits);
   }
 
   /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */

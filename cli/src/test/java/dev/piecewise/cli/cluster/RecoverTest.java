@@ -451,6 +451,81 @@ class RecoverTest {
     }
   }
 
+  /** Shard 1 came from a split, so once it is empty it has no slots that it could answer for. */
+  @Test
+  void aSplitEndsThoughItsParentAndItsChildAreLost() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL[0], STILL[1], "--link-delay=20000")) {
+      cluster.run("move", "directory", "--to", "3,4,5").succeeds();
+      cluster.run("split", 0).succeeds();
+      try (var client = cluster.connect(3);
+          var operator = cluster.connectAsOperator(3)) {
+        for (int key = 0; key < 80; key++) {
+          insist(client, "SET", "{a}" + key, "x".repeat(1 << 17));
+        }
+        long copies = cluster.marks("began a copy", 0, 1, 2);
+        while (cluster.marks("began a copy", 0, 1, 2) == copies) {
+          operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "1", "12288");
+        }
+        List.of(0, 1, 2).forEach(cluster::kill);
+
+        recover(cluster, "--lost", "0,1,2");
+
+        write(cluster, 3);
+        assertAllRead(cluster, 4);
+      }
+    }
+  }
+
+  @Test
+  void nodesThatWakeAfterTheDirectoryWasForcedAreRemovedAllTheSame() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      write(cluster, 0);
+      List.of(1, 2).forEach(cluster::pause);
+      var recovery = CompletableFuture.supplyAsync(() -> recover(cluster, "--lost", "1,2"));
+      var end = Instant.now().plus(TestCluster.PATIENCE);
+      try (var operator = cluster.connectAsOperator(0)) {
+        while (!operator.call("PIECEWISE", "NODE").toString().contains("forced restart")
+            && !recovery.isDone()) {
+          assertThat(Instant.now()).as("the directory is forced").isBefore(end);
+          Thread.sleep(10);
+        }
+      }
+      cluster.resume(1);
+
+      assertThat(recovery.join().out()).contains("Node 1 is removed");
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  @Test
+  void aDirectoryThatAnInterruptedRunLeftAloneGetsItsMembersBack() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      write(cluster, 0);
+      List.of(1, 2).forEach(cluster::kill);
+      // All that a run has done if it is killed after its first step.
+      try (var operator = cluster.connectAsOperator(0)) {
+        var end = Instant.now().plus(TestCluster.PATIENCE);
+        while (cluster.marks("forced restart", 0) == 0) {
+          assertThat(Instant.now()).as("the directory is forced").isBefore(end);
+          long highest = System.currentTimeMillis() << 20;
+          operator.call("PIECEWISE", "RECOVER", "FORCE", "-1", Long.toString(highest), "0");
+          Thread.sleep(100);
+        }
+      }
+      List.of(1, 2).forEach(cluster::start);
+
+      recover(cluster);
+
+      cluster.await(
+          "it has its members",
+          it -> cluster.marks("directory moved", 0, 1, 2) > 0 && it.allHealthy());
+      cluster.kill(0);
+      cluster.await(
+          "another leads", it -> it.directoryLeader() != null && it.directoryLeader() != 0);
+      assertAllRead(cluster, 1);
+    }
+  }
+
   private static int writeUntil(
       Future<?> end, TestCluster cluster, String prefix, Queue<String> confirmed) throws Exception {
     int tries = 0;

@@ -196,6 +196,10 @@ final class Clerk {
     for (int node : chart().remaining(nodes)) {
       register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
     }
+    Group directory = group(Group.DIRECTORY);
+    if (regardless && nodes.isEmpty() && directory.task().isEmpty()) {
+      register.put(directory.aimedAt(chart().remaining(directory.members())));
+    }
     return DONE;
   }
 

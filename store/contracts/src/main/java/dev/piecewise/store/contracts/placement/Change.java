@@ -48,7 +48,8 @@ public sealed interface Change {
    * cluster may have used and lost.
    *
    * @param regardless the directory's own log has been restarted without them, so it is too late to
-   *     take them back even if they speak
+   *     take them back even if they speak. With no nodes, it says that the log was restarted
+   *     without members which are to stay, and has it take them in again
    */
   record DeclareLost(List<Integer> nodes, boolean regardless) implements Change {
     public DeclareLost {
