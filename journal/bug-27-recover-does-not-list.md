@@ -21,3 +21,6 @@ both shards again, and demands that the surviving half is kept or listed. It no 
 **Cost.** A few bytes in each vote and id of an attempt across shards; votes that an earlier build stored have no slots, and are not listed. `recover` reads every id that is kept, and the logs, before it forces a damaged shard.
 The list may have too much: attempts that were never acknowledged, that only read, or whose refusal was lost. It ends at 200,000 entries, and then says so. The keys of a decided attempt are named only while the log still has them.
 `TXN.STATUS` still says `COMMITTED` for a listed id whose own shard had committed, so the list is the only record of the loss.
+
+**Traces.** The new fields show in eight older traces. Seven were found again with their bugs planted. `declines-starve-a-credit` did not recur in 150 seconds, so, as for [B7](bug-07-moved-deadline.md),
+it got the field by hand, and a new checksum. Its bug still shows when it is planted.
