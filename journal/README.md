@@ -101,7 +101,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Open |
 | B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Open |
 | B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
-| B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Partly fixed |
+| B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Fixed |
 | B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Open |
 | B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Partly fixed |
 | B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |

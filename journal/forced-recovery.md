@@ -45,8 +45,8 @@ A group is forced only if it has had no leader for 5 s and has no trusted majori
 The same review lost two nodes during a move, when the log was in a joint configuration, and the command waited for ever. It now counts among the members that the latest log names.
 
 **A guess that we had overlooked.** A test that wrote to two shards and then destroyed one of them failed once: the surviving shard's half was gone too. The likely cause is that it had not yet logged the decision,
-and the empty shard, asked for its vote, logged a no. That is the ordinary protocol, but after a loss it is a guess. So the shards that lose nothing are now forced first, and
-the command lists what they are waiting for before it forces the others. What two shards that both lose writes awaited from each other is not listed.
+and the empty shard, asked for its vote, logged a no. That is the ordinary protocol, but after a loss it is a guess. So the command lists what it will give up before it forces
+any shard that may have lost writes: see [B27](bug-27-recover-does-not-list.md).
 
 ## Why we had missed it
 
@@ -59,5 +59,4 @@ the command lists what they are waiting for before it forces the others. What tw
 
 - The command's own choices have tests on real processes, and no check.
 - A replica that was part-way through a copy has some rows that are newer than its position. If it is the only survivor, those rows stay.
-- If every replica of a split's child is lost in the moment after the parent has given its slots up, that split never ends.
 - A lost node that is in fact running, with a second one, is a majority of the old group. The command can only check that it does not answer.

@@ -55,6 +55,5 @@ We could not make a search reach a deposed leader that hears "forgotten", in 9,0
 
 ## What remains
 
-- If a split that was just ending is rolled back and only a coordinator remembers the child, it routes there until its node restarts.
 - A shard that lost its vote altogether refuses the attempt when asked, as for any attempt that it has not seen. The asker then aborts by itself, so this step does not list it; `recover` lists such transactions before it forces the shard.
 - A message from before the loss may let a shard forget more after the command has ended. `status` then shows the orphans, and the command is run again.

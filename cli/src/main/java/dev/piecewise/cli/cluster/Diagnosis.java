@@ -36,6 +36,15 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return new Diagnosis(causes, reason, cureForOutage(causes, voters));
   }
 
+  /** The same causes, where no node that answers has a topology. */
+  Diagnosis withoutTopology() {
+    return new Diagnosis(
+        causes,
+        "No node that answers has a topology, so none can start a replica.",
+        "Start every node. If that does not help within a minute, run `recover --accept-data-loss`,"
+            + " which reads the topology from the directory.");
+  }
+
   /** For a group that serves with fewer sound replicas than the number that it should have. */
   static Diagnosis ofDegraded(Map<Integer, ReplicaCondition> members, int wanted) {
     var causes = causesIn(members);

@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
@@ -56,6 +57,8 @@ final class ForcedRecovery {
   /** Is told of each step before it is taken, since the command may not live to report later. */
   interface Listener {
     void forcing(Forced group);
+
+    void restoringTopology(int from);
 
     void atRisk(Losses.Transaction transaction);
 
@@ -130,6 +133,11 @@ final class ForcedRecovery {
     }
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+    if (newest.epoch() == Chart.NONE.epoch()) {
+      restoreTopology();
+      return Optional.of("a topology");
+    }
+    requireAccountedFor(newest);
     long needed = Math.min(epochSeen, newest.epoch());
     epochSeen = newest.epoch();
     if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
@@ -160,6 +168,31 @@ final class ForcedRecovery {
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /** No node has a copy of its own, so it is read from the directory's best replica. */
+  private void restoreTopology() {
+    List<Integer> nodes = List.copyOf(states.keySet());
+    SurvivingReplicas directory = survivorsOf(new GroupHosts(Group.DIRECTORY, nodes, null));
+    if (directory.nodes().equals(nodes)) {
+      int from = directory.best().orElseThrow().node();
+      listener.restoringTopology(from);
+      ask(from, List.of("CHART"), List.of());
+    } else {
+      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
+    }
+  }
+
+  /** The topology may name nodes that the survey did not know of. */
+  private void requireAccountedFor(RecoveryState newest) {
+    for (GroupHosts group : newest.groups()) {
+      for (int node : group.hosts()) {
+        if (node >= cluster.config().nodes().size()) {
+          throw new Exit(
+              Exit.INCONCLUSIVE, "the topology has node " + node + " too. Run recover again.");
+        }
+      }
+    }
   }
 
   /** Once a node is removed, nothing that it says counts. */

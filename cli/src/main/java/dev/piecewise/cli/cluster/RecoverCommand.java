@@ -86,6 +86,14 @@ public final class RecoverCommand implements Callable<Integer> {
           }
 
           @Override
+          public void restoringTopology(int from) {
+            progress.printf(
+                "No node has a topology, so it is taken from the directory's replica on node %d. If"
+                    + " that has lost its log, the latest moves and splits may be missing.%n",
+                from);
+          }
+
+          @Override
           public void atRisk(Losses.Transaction transaction) {
             atRisk.add(transaction);
             progress.println(transaction.sentence());

@@ -288,6 +288,9 @@ public record Survey(
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
       Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+      if (!reports.isEmpty() && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
+        return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
+      }
       // A sole member waits for every guest of its move, and the topology here does not name them.
       boolean soleMember = voters == 1 && conditions.containsValue(ReplicaCondition.RESTARTED);
       return new Verdict(

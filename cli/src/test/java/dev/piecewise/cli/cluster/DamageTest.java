@@ -188,6 +188,36 @@ class DamageTest {
     }
   }
 
+  /** Only the directory's log has the moves and the split. */
+  @Test
+  void recoverTakesTheTopologyFromTheDirectoryIfNoNodeHasOne() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance")) {
+      cluster.run("move", "directory", "--to", "3,2,1").succeeds();
+      cluster.run("move", 0, "--to", "3,2,1").succeeds();
+      cluster.run("split", 0).succeeds();
+      PlacementTest.write(cluster, 0);
+      cluster.killAll();
+      for (int node = 0; node < 4; node++) {
+        flip(cluster.data(node).resolve("log/%016x.log".formatted(0)));
+        cluster.start(node);
+      }
+      for (int node : List.of(0, 1, 2, 3)) {
+        cluster.await(
+            "it has started again",
+            _ -> logOf(node).matches("(?s).*placement desk/.*serves clients.*"));
+      }
+
+      cluster.await(
+          "status names the cure",
+          it -> it.directoryDiagnosis().cure().contains("reads the topology"));
+      assertThat(cluster.run("recover", "--accept-data-loss", "--timeout", "60s").succeeds().out())
+          .contains("No node has a topology")
+          .doesNotContain("may be lost", "EMPTY");
+
+      PlacementTest.assertAllRead(cluster, 0);
+    }
+  }
+
   @Test
   void theFirstNodeOfAClusterThatHasGrownRepairsItself() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1, "--balance-after", "1")) {

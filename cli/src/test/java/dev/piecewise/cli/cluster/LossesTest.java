@@ -90,6 +90,9 @@ class LossesTest {
               public void forcing(ForcedRecovery.Forced group) {}
 
               @Override
+              public void restoringTopology(int from) {}
+
+              @Override
               public void atRisk(Transaction transaction) {
                 atRisk.add(transaction);
               }

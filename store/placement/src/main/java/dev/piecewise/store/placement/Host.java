@@ -142,7 +142,8 @@ public final class Host implements Machine<Object> {
       case Post.Query(int node, long known, long incarnation) -> {
         var reply = new Post.QueryReply(context.self().node(), incarnation, hearsay(known));
         context.send(Post.HOST.at(node), reply);
-        if (sync != null) {
+        // A host without a chart may have had this node's answer before it had one.
+        if (sync != null && (known == chart.epoch() || !chart.equals(Chart.NONE))) {
           sync.askBack(node, chart, context);
         } else if (known > chart.epoch()) {
           TopologySync.ask(node, chart, context);
@@ -164,7 +165,10 @@ public final class Host implements Machine<Object> {
         Group directory = chart.group(Group.DIRECTORY).orElseThrow().settledOn(members, false);
         adopt(new Chart(epoch + 1, List.of(), List.of(directory.inEpoch(epoch + 1))), context);
       }
-      case Post.ReplaceDirectory _ -> {}
+      case Post.OpenDirectory _ when chart.equals(Chart.NONE) -> tenants.openDirectory(context);
+      case Post.RestoreChart(Chart founding, List<Disk.Row> rows) when chart.equals(Chart.NONE) ->
+          adopt(Rows.chartIn(rows, founding), context);
+      case Post.ReplaceDirectory _, Post.OpenDirectory _, Post.RestoreChart _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Relay(var client, var answer) -> context.send(client, answer);
       case Tenancy.Left(int group) -> {

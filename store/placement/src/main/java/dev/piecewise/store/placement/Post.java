@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.Chart;
@@ -69,6 +70,16 @@ public final class Post {
   public record NodesLost(List<Integer> nodes) implements ToHost {
     public NodesLost {
       nodes = List.copyOf(nodes);
+    }
+  }
+
+  /** From an operator, when no host has a chart: start the directory's replica, to have it read. */
+  public record OpenDirectory() implements ToHost {}
+
+  /** From an operator, when no host has a chart: the rows of the directory's best replica. */
+  public record RestoreChart(Chart founding, List<Disk.Row> rows) implements ToHost {
+    public RestoreChart {
+      rows = List.copyOf(rows);
     }
   }
 

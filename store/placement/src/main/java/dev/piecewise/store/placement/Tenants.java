@@ -71,6 +71,14 @@ final class Tenants {
     return wanted.stream().noneMatch(leaving::contains);
   }
 
+  /** The replica is not listed, so it counts for nothing. If it is surplus, it is evicted later. */
+  void openDirectory(Context context) {
+    held.add(Group.DIRECTORY);
+    if (running.add(Group.DIRECTORY)) {
+      context.create(Tenancy.TENANT, Group.nameOf(Group.DIRECTORY));
+    }
+  }
+
   /** The chart is no older than this start, so the replicas that it lists are not former ones. */
   void list(Chart chart, Context context) {
     for (int id : wantedOn(context.self().node(), chart)) {

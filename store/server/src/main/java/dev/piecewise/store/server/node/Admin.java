@@ -75,7 +75,10 @@ final class Admin implements AutoCloseable {
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
       case String it when it.equals("RECOVER") ->
-          inJson(() -> new RecoveryAdmin(node).answer(words.subList(1, words.size())));
+          inJson(
+              () ->
+                  new RecoveryAdmin(node, config.foundingChart())
+                      .answer(words.subList(1, words.size())));
       default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
     };
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
@@ -21,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +35,15 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER WAITING
  * PIECEWISE RECOVER LOG shard stamp position last
  * PIECEWISE RECOVER ROWS shard stamp key
+ * PIECEWISE RECOVER OPEN
+ * PIECEWISE RECOVER CHART
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER SPLIT parent epoch
  * PIECEWISE RECOVER DIRECTORY epoch node…
  * PIECEWISE RECOVER FORCE|SALVAGE group highest node…
  * </pre>
  */
-record RecoveryAdmin(Node node) {
+record RecoveryAdmin(Node node, Chart founding) {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryAdmin.class);
 
   /** A forced restart adds to this number, and must not overflow. */
@@ -58,6 +62,11 @@ record RecoveryAdmin(Node node) {
       return readerFor(words).log(Long.parseLong(words.get(3)), Long.parseLong(words.get(4)));
     } else if (step.equals("ROWS") && words.size() == 4) {
       return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
+    } else if (step.equals("OPEN")) {
+      node.send(Post.HOST.at(node.id()), new Post.OpenDirectory());
+    } else if (step.equals("CHART")) {
+      LOG.warn("An operator restores the topology from this node's replica of the directory.");
+      node.send(Post.HOST.at(node.id()), new Post.RestoreChart(founding, directoryRows()));
     } else if (step.equals("LOST")) {
       node.send(Post.HOST.at(node.id()), new Post.NodesLost(idsFrom(1, words)));
     } else if (step.equals("SPLIT") && words.size() == 3) {
@@ -76,9 +85,38 @@ record RecoveryAdmin(Node node) {
           step.equals("SALVAGE"));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, LOST, SPLIT, DIRECTORY, FORCE or SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
+              + " SALVAGE");
     }
     return state();
+  }
+
+  /** Its table, with the commands beyond it that the log has without a gap. */
+  private List<Disk.Row> directoryRows() {
+    var address = Log.REPLICA.at(node.id(), Group.nameOf(Group.DIRECTORY));
+    var rows = new TreeMap<Bytes, Disk.Row>();
+    long applied =
+        node.inspectDisk(
+                address.as(Table.REPLICA),
+                TableReplica.class,
+                (table, disk) -> {
+                  disk.scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE)
+                      .forEach(row -> rows.put(row.key(), row));
+                  return table.status().applied();
+                })
+            .join();
+    for (long position = applied + 1; ; position++) {
+      Optional<List<Disk.Change>> changes = RemainsReader.changesAt(node, address.name(), position);
+      if (changes.isEmpty()) {
+        return List.copyOf(rows.values());
+      }
+      // No entry of a chart is ever deleted.
+      for (Disk.Change change : changes.get()) {
+        if (change instanceof Disk.Put(Bytes key, Object value)) {
+          rows.put(key, new Disk.Row(key, value));
+        }
+      }
+    }
   }
 
   private RemainsReader readerFor(List<String> words) {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads one page of {@link Remains} from the disks of a replica, which need not have a leader. It
@@ -69,21 +70,21 @@ final class RemainsReader {
       if (next > first && !hasRoom()) {
         return page(Long.toString(next));
       }
-      long position = next;
-      List<Disk.Change> changes =
-          node.inspectDisk(
-                  Log.REPLICA.at(node.id(), name),
-                  Replica.class,
-                  (log, disk) -> log.commandAt(position, disk).map(it -> ((Batch) it).changes()))
-              .join()
-              .orElse(List.of());
-      for (Disk.Change change : changes) {
+      for (Disk.Change change : changesAt(node, name, next).orElse(List.of())) {
         if (change instanceof Disk.Put(Bytes key, Object value)) {
           read(key, value);
         }
       }
     }
     return page(null);
+  }
+
+  static Optional<List<Disk.Change>> changesAt(Node node, String group, long position) {
+    return node.inspectDisk(
+            Log.REPLICA.at(node.id(), group),
+            Replica.class,
+            (log, disk) -> log.commandAt(position, disk).map(it -> ((Batch) it).changes()))
+        .join();
   }
 
   private void read(Bytes row, Object value) {
