@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
@@ -57,6 +58,8 @@ final class ForcedRecovery {
   interface Listener {
     void forcing(Forced group);
 
+    void restoringTopology(int from);
+
     void atRisk(Losses.Transaction transaction);
 
     void unknown(Losses.Unknown writes);
@@ -82,6 +85,8 @@ final class ForcedRecovery {
 
   /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
   private boolean pastReturn;
+
+  private boolean membersRestored;
 
   /** The declaration that has had no outcome yet, or null. */
   private Petition removal;
@@ -128,6 +133,11 @@ final class ForcedRecovery {
     }
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+    if (newest.epoch() == Chart.NONE.epoch()) {
+      restoreTopology();
+      return Optional.of("a topology");
+    }
+    requireAccountedFor(newest);
     long needed = Math.min(epochSeen, newest.epoch());
     epochSeen = newest.epoch();
     if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
@@ -144,8 +154,13 @@ final class ForcedRecovery {
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      declareLoss();
+      // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
+      lossDeclared = declare(pastReturn && !lost.isEmpty() ? "ABANDONED" : "LOST", lost);
       return Optional.of("the lost nodes to be removed");
+    }
+    if (!membersRestored && lacksAMember(survivorsOf(newest.groups().getFirst()))) {
+      membersRestored = declare("ABANDONED", List.of());
+      return Optional.of("the directory to take its members back");
     }
     // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
     if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
@@ -172,6 +187,31 @@ final class ForcedRecovery {
     }
   }
 
+  /** No node has a copy of its own, so it is read from the directory's best replica. */
+  private void restoreTopology() {
+    List<Integer> nodes = List.copyOf(states.keySet());
+    SurvivingReplicas directory = survivorsOf(new GroupHosts(Group.DIRECTORY, nodes, null));
+    if (directory.nodes().equals(nodes)) {
+      int from = directory.best().orElseThrow().node();
+      listener.restoringTopology(from);
+      ask(from, List.of("CHART"), List.of());
+    } else {
+      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
+    }
+  }
+
+  /** The topology may name nodes that the survey did not know of. */
+  private void requireAccountedFor(RecoveryState newest) {
+    for (GroupHosts group : newest.groups()) {
+      for (int node : group.hosts()) {
+        if (node >= cluster.config().nodes().size()) {
+          throw new Exit(
+              Exit.INCONCLUSIVE, "the topology has node " + node + " too. Run recover again.");
+        }
+      }
+    }
+  }
+
   /** Once a node is removed, nothing that it says counts. */
   private void requireUnheard(RecoveryState state) {
     for (int node : lost) {
@@ -183,18 +223,24 @@ final class ForcedRecovery {
     }
   }
 
-  /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
-  private void declareLoss() throws InterruptedException {
+  /** Returns whether the directory has taken the declaration. */
+  private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
     if (removal == null) {
-      String verb = pastReturn ? "ABANDONED" : "LOST";
-      removal = new Petition(Stream.concat(Stream.of(verb), lost.stream()).toList(), secret);
+      removal = new Petition(Stream.concat(Stream.of(verb), nodes.stream()).toList(), secret);
     }
     Ruling ruling = removal.put(cluster, ONE_TRY);
-    if (ruling.result() != Ruling.State.PENDING) {
-      Petition.requireDone(ruling);
-      lossDeclared = true;
-      removal = null;
+    if (ruling.result() == Ruling.State.PENDING) {
+      return false;
     }
+    Petition.requireDone(ruling);
+    removal = null;
+    return true;
+  }
+
+  /** An interrupted run may have restarted it without a node that has since come back. */
+  private static boolean lacksAMember(SurvivingReplicas directory) {
+    return directory.logs().stream()
+        .anyMatch(log -> log.leading() && !log.voters().containsAll(directory.nodes()));
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -257,11 +303,7 @@ final class ForcedRecovery {
       }
       return false;
     }
-    int child = views.getFirst().child();
-    return views.stream().anyMatch(OpenSplit::childWaits)
-        || newest.groups().stream()
-            .filter(group -> group.group() == child)
-            .anyMatch(group -> lost.containsAll(group.hosts()));
+    return views.stream().anyMatch(OpenSplit::childWaits);
   }
 
   /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */

@@ -216,6 +216,10 @@ final class Clerk {
       register.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
     }
     keepers.recall(roll::isUp, context);
+    Group directory = group(Group.DIRECTORY);
+    if (regardless && nodes.isEmpty() && directory.task().isEmpty()) {
+      register.put(directory.aimedAt(chart().remaining(directory.members())));
+    }
     return DONE;
   }
 
