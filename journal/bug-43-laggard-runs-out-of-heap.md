@@ -16,7 +16,7 @@ the manual allows. An independent review found it.
 - *Each replica could exceed its share of replay by one command,* so 256 replicas could hold 2 GiB. A large command's size is now known before it is read, and it waits in the log until the node's pool has room.
 
 **Tests.** `LogBudgetTest` drives three replicas by hand, and has a test for each of the four. Each failed when its part of the fix was taken out. `MemoryPoolTest` shows that a share follows the number of machines.
-The script that showed the bug passes.
+The script that showed the bug passes, also with the standard heap and 2,000 MiB of writes. The log's files then had 661 MiB, where they had 2,027 and 1,024 are allowed.
 
 **Changed tests.** `PacingTest` gives its replica the same share of 2 MiB through its context, since `TableSettings.sharing` is gone. The 512 MiB that it divides are now in `MemoryBudget`, where no test pins them.
 
