@@ -38,7 +38,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B10 | [Bug 10: `--load` from a pipe founded an empty cluster](bug-10-load-from-a-pipe.md) | Fixed |
 | B11 | [Under `--time`, checks passed after no step, and plans called samples exhaustive](bug-11-a-pass-without-a-step.md) | Fixed |
 | B12 | [Bug 12: `conform` passed entries that it had not judged](bug-12-conform-passed-unjudged-entries.md) | Fixed |
-| B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Partly fixed |
+| B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Partly fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
 | B16 | [A folder from an abandoned history erases live replicas](bug-16-abandoned-history.md) | Open |
@@ -103,7 +103,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
 | B76 | [Damage to every node's copy of the topology stops the cluster](bug-76-every-topology-is-damaged.md) | Partly fixed |
 | B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Open |
-| B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Partly fixed |
+| B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Fixed |
 | B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
 | B94 | [Shards go on reading large values for clients that have gone](bug-94-abandoned-large-reads.md) | Open |

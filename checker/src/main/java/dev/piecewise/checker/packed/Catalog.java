@@ -10,6 +10,7 @@ import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.step.Sighting;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.checker.value.Values;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Ref;
 import java.util.LinkedHashMap;
@@ -22,6 +23,21 @@ public final class Catalog {
 
   private record ObserversKey(Frozen monitors, Explanation explanation) {}
 
+  /** Equal messages are not the same if one holds {@code List.of} and one a list from a stream. */
+  private record Exactly(List<?> values) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Exactly that
+          && values.equals(that.values)
+          && Values.areEquallyStrict(values, that.values);
+    }
+
+    @Override
+    public int hashCode() {
+      return values.hashCode();
+    }
+  }
+
   final Wiring wiring;
   final Coverage coverage;
   final Observation nothingSeen;
@@ -30,15 +46,16 @@ public final class Catalog {
   volatile boolean anyCreation;
 
   private final Numbering<Integer, Numbering<Frozen, LocalState>> locals = new Numbering<>();
-  private final Numbering<Envelope, Letter> letters = new Numbering<>();
+  private final Numbering<Exactly, Letter> letters = new Numbering<>();
   private final Numbering<Link, Integer> links = new Numbering<>();
-  private final Numbering<List<Sighting>, Observation> observations = new Numbering<>();
+  private final Numbering<Exactly, Observation> observations = new Numbering<>();
   private final Numbering<ObserversKey, Observers> observers = new Numbering<>();
 
   public Catalog(Wiring wiring, Coverage coverage) {
     this.wiring = wiring;
     this.coverage = coverage;
-    nothingSeen = observations.intern(List.of(), number -> new Observation(number, List.of()));
+    nothingSeen =
+        observations.intern(new Exactly(List.of()), number -> new Observation(number, List.of()));
   }
 
   /** The state before the first step, with nobody watching. */
@@ -118,7 +135,7 @@ public final class Catalog {
 
   Letter letter(Route target, Envelope envelope) {
     return letters.intern(
-        envelope,
+        new Exactly(List.of(envelope)),
         number -> {
           int queue =
               envelope.isRemote()
@@ -145,7 +162,7 @@ public final class Catalog {
       return before;
     }
     List<Sighting> longer = Lists.plus(before.sightings, sighting);
-    return observations.intern(longer, number -> new Observation(number, longer));
+    return observations.intern(new Exactly(longer), number -> new Observation(number, longer));
   }
 
   Observation thenCrash(Observation before, int index) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -31,6 +32,12 @@ final class Freezer {
   /** How many sets and maps so far iterate in an order that the checker has not chosen. */
   private int unruly;
 
+  /** Where there is a collection whose order rests on objects that can change, or null. */
+  private String delicate;
+
+  /** How many times so far an object that can change was met. */
+  private int mutables;
+
   Freezer(Object root) {
     this(root, true);
   }
@@ -38,6 +45,37 @@ final class Freezer {
   private Freezer(Object root, boolean vetsRecords) {
     this.vetsRecords = vetsRecords;
     add(root);
+  }
+
+  /**
+   * Such a collection is filled by code that may read parts of the copy which are still missing.
+   */
+  void requireFaithfulCopy() {
+    if (delicate != null && !copyIsAlike()) {
+      throw new CannotCopy(
+          delicate
+              + " is a sorted or linked collection whose copy comes out differently. Order it by"
+              + " its elements alone, and let no record's constructor read it or copy it.");
+    }
+  }
+
+  private boolean copyIsAlike() {
+    try {
+      return new Freezer(new Thawer(tokens.toArray(), false).whole()).tokens.equals(tokens);
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
+
+  /** Adds a key or a comparator of a sorted or linked collection. */
+  private void addOrderly(Object part) {
+    Field holder = lastField;
+    int before = mutables;
+    add(part);
+    lastField = holder;
+    if (delicate == null && mutables > before) {
+      delicate = where();
+    }
   }
 
   private void add(Object object) {
@@ -53,8 +91,7 @@ final class Freezer {
       case OPTIONAL -> addAll(shape.kind, null, Values.parts(object, shape));
       case FIXED_LIST -> {
         addAll(shape.kind, null, Values.parts(object, shape));
-        // Equal lists of plain values are one state whoever made them, and so are these.
-        tokens.add(new Frozen.Kept(Values.toleratesNull(object), null));
+        tokens.add(Values.toleratesNull(object));
       }
       case FIXED_SET -> {
         addAll(shape.kind, null, sortedKeys((Set<?>) object));
@@ -66,6 +103,7 @@ final class Freezer {
       }
       case UNSUPPORTED -> addUnsupported(object);
       default -> {
+        mutables++;
         Integer index = seen.putIfAbsent(object, seen.size());
         if (index == null) {
           addMutable(object, shape);
@@ -133,7 +171,8 @@ final class Freezer {
         var elements = (Collection<?>) object;
         tokens.add(new Frozen.Open(kind, null, elements.size()));
         addOrdering(object);
-        elements.forEach(this::add);
+        boolean keyed = kind == Kind.HEAP || elements instanceof Set<?>;
+        elements.forEach(keyed ? this::addOrderly : this::add);
       }
     }
   }
@@ -149,7 +188,7 @@ final class Freezer {
     if (ordered) {
       map.forEach(
           (key, value) -> {
-            add(key);
+            addOrderly(key);
             add(value);
           });
     } else {
@@ -170,7 +209,21 @@ final class Freezer {
         empty.clear();
         tokens.add(new Frozen.Kept(empty, null));
       }
+      case LinkedHashMap<?, ?> map -> requireFound(map.keySet());
+      case LinkedHashSet<?> set -> requireFound(set);
       default -> {}
+    }
+  }
+
+  /** A copy is hashed anew, which would repair a collection whose keys have changed in place. */
+  private void requireFound(Set<?> keys) {
+    for (Object key : keys) {
+      if (!keys.contains(key)) {
+        throw new CannotCopy(
+            where()
+                + " has a key whose hash code has changed. Take an element out before changing it,"
+                + " and put it back afterwards.");
+      }
     }
   }
 
@@ -192,7 +245,7 @@ final class Freezer {
                 + " element out before changing it, and put it back afterwards.");
       }
     }
-    add(order);
+    addOrderly(order);
   }
 
   private List<Object> sortedKeys(Set<?> keys) {

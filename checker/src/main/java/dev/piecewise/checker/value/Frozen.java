@@ -55,7 +55,9 @@ public final class Frozen {
    * @throws CannotCopy if the graph holds something like a thread or a socket
    */
   public static Frozen of(Object root) {
-    return new Frozen(new Freezer(root).tokens.toArray());
+    var freezer = new Freezer(root);
+    freezer.requireFaithfulCopy();
+    return new Frozen(freezer.tokens.toArray());
   }
 
   /** The class of some mutable object that both graphs hold, or null. */
@@ -81,7 +83,10 @@ public final class Frozen {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Frozen that && hash == that.hash && Arrays.equals(tokens, that.tokens);
+    return other instanceof Frozen that
+        && hash == that.hash
+        && Arrays.equals(tokens, that.tokens)
+        && Values.areEquallyStrict(Arrays.asList(tokens), Arrays.asList(that.tokens));
   }
 
   @Override

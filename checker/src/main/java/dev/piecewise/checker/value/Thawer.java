@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -20,12 +22,56 @@ import java.util.TreeSet;
 
 /** Rebuilds an object graph from the tokens of a {@link Freezer}. */
 final class Thawer {
+  /**
+   * A sorted or linked collection, and what belongs in it. Its comparator and its keys may fail on
+   * a graph that is not complete. {@link Frozen#of} refuses one that never comes right.
+   */
+  private record Filling(Object container, List<Object> parts) {
+    @SuppressWarnings("unchecked")
+    void attempt() {
+      keys().clear();
+      try {
+        if (container instanceof Map<?, ?>) {
+          Values.fill((Map<Object, Object>) container, parts, false);
+        } else {
+          ((Collection<Object>) container).addAll(parts);
+        }
+      } catch (RuntimeException | AssertionError _) {
+        keys().clear();
+      }
+    }
+
+    boolean isRight() {
+      int stride = container instanceof Map<?, ?> ? 2 : 1;
+      boolean hashed = container instanceof HashMap<?, ?> || container instanceof HashSet<?>;
+      int at = 0;
+      try {
+        for (Object key : keys()) {
+          if (!Values.isSame(key, parts.get(at)) || (hashed && !keys().contains(key))) {
+            return false;
+          }
+          at += stride;
+        }
+      } catch (RuntimeException | AssertionError _) {
+        return false;
+      }
+      return at == parts.size();
+    }
+
+    private Collection<?> keys() {
+      return container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
+    }
+  }
+
   private final Object[] tokens;
   private final boolean backwards;
   private final List<Object> seen = new ArrayList<>();
 
-  /** Fills the collections whose order may rest on objects that were not yet complete. */
-  private final List<Runnable> postponed = new ArrayList<>();
+  /** The collections whose order may rest on objects that were not yet complete. */
+  private final List<Filling> delicate = new ArrayList<>();
+
+  /** Those of them that are still empty. */
+  private final List<Filling> postponed = new ArrayList<>();
 
   private int position;
   private int backReferences;
@@ -41,13 +87,23 @@ final class Thawer {
 
   Object whole() {
     Object root = next();
-    fillPostponed(0);
+    // The order of one may rest on another, so each round gets at least one more of them right.
+    boolean changed = true;
+    for (int round = 0; changed && round < delicate.size(); round++) {
+      changed = false;
+      for (Filling each : delicate) {
+        if (!each.isRight()) {
+          each.attempt();
+          changed = true;
+        }
+      }
+    }
     return root;
   }
 
   private void fillPostponed(int from) {
-    List<Runnable> due = postponed.subList(from, postponed.size());
-    due.forEach(Runnable::run);
+    List<Filling> due = postponed.subList(from, postponed.size());
+    due.forEach(Filling::attempt);
     due.clear();
   }
 
@@ -100,7 +156,8 @@ final class Thawer {
       default -> {
         List<Object> parts = next(open.parts());
         if (asksOtherObjects(object, parts)) {
-          postponed.add(() -> fill(kind, object, parts));
+          delicate.add(new Filling(object, parts));
+          postponed.add(delicate.getLast());
         } else {
           fill(kind, object, parts);
         }

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 
 /** What can be done with any deeply immutable value: test, order, print and rewrite it. */
 public final class Values {
+  private static final Class<?> PART_OF_A_LIST = List.of(0).subList(0, 0).getClass();
+
   private Values() {}
 
   /** The class of some part that is not immutable, or null if this is a value. */
@@ -89,12 +91,45 @@ public final class Values {
 
   /** Whether this is an immutable collection that may be asked for null, as List.of may not. */
   static boolean toleratesNull(Object value) {
-    return value instanceof List<?> list
-        ? list.stream().anyMatch(Objects::isNull) || !isSame(List.copyOf(list), list)
-        : value.getClass().getName().startsWith("java.util.Collections$");
+    if (isFromCollections(value) || !(value instanceof List<?> list)) {
+      return isFromCollections(value);
+    }
+    if (value.getClass() != PART_OF_A_LIST) {
+      return list.stream().anyMatch(Objects::isNull) || !isSame(List.copyOf(list), list);
+    }
+    try {
+      return list.indexOf(null) < list.size();
+    } catch (NullPointerException _) {
+      return false;
+    }
   }
 
-  private static boolean isSame(Object one, Object other) {
+  /** These also allow mutators that change nothing. */
+  private static boolean isFromCollections(Object value) {
+    return value.getClass().getName().startsWith("java.util.Collections$");
+  }
+
+  /** Whether two equal lists of values hold immutable collections that throw in the same cases. */
+  public static boolean areEquallyStrict(List<?> left, List<?> right) {
+    for (int at = 0; at < left.size(); at++) {
+      Object one = left.get(at);
+      Object other = right.get(at);
+      if (isSame(one, other) || one instanceof Frozen.Open || Shape.of(one).flat) {
+        continue;
+      }
+      if ((one instanceof Collection<?> || one instanceof Map<?, ?>)
+          && (toleratesNull(one) != toleratesNull(other)
+              || isFromCollections(one) != isFromCollections(other))) {
+        return false;
+      }
+      if (!areEquallyStrict(parts(one, Shape.of(one)), parts(other, Shape.of(other)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static boolean isSame(Object one, Object other) {
     return one == other;
   }
 

@@ -169,6 +169,67 @@ class FrozenTest {
     assertThat(copy.batches.contains(Set.of(1, 2))).isTrue();
   }
 
+  record Box(PriorityQueue<Integer> queue) {}
+
+  static final class Boxed {
+    final Box box = new Box(new PriorityQueue<>((a, b) -> this.largestFirst ? b - a : a - b));
+    final TreeSet<Integer> byRank = new TreeSet<>((a, b) -> rankOf(a) - rankOf(b));
+    final Map<Integer, Integer> ranks = new TreeMap<>((a, b) -> b - a);
+    boolean largestFirst = true;
+
+    int rankOf(int job) {
+      return ranks.get(job);
+    }
+  }
+
+  @Test
+  void aComparatorInARecordMayReadAFieldThatIsDeclaredLater() {
+    var original = new Boxed();
+    original.box.queue().addAll(List.of(1, 2));
+
+    assertThat(((Boxed) Frozen.of(original).thaw()).box.queue().peek()).isEqualTo(2);
+  }
+
+  @Test
+  void aComparatorMayReadASortedCollectionThatIsDeclaredLater() {
+    var original = new Boxed();
+    original.ranks.putAll(Map.of(1, 20, 2, 10));
+    original.byRank.addAll(List.of(1, 2));
+
+    assertThat(((Boxed) Frozen.of(original).thaw()).byRank).containsExactly(2, 1);
+  }
+
+  record CopyingBox(PriorityQueue<Integer> queue) {
+    CopyingBox {
+      queue = new PriorityQueue<>(queue);
+    }
+  }
+
+  static final class Copied {
+    final CopyingBox box =
+        new CopyingBox(new PriorityQueue<>((a, b) -> this.largestFirst ? b - a : a - b));
+    boolean largestFirst = true;
+  }
+
+  @Test
+  void aQueueThatARecordCopiesBeforeItsOrderIsKnownIsRefused() {
+    var original = new Copied();
+    original.box.queue().addAll(List.of(1, 2));
+
+    assertThatThrownBy(() -> Frozen.of(original))
+        .isInstanceOf(CannotCopy.class)
+        .hasMessageContaining("Copied.box is a sorted or linked collection");
+  }
+
+  @Test
+  void aLinkedSetWhoseKeyHasChangedInPlaceIsRefused() {
+    var key = new ArrayList<Integer>();
+    var set = new LinkedHashSet<>(List.of(key));
+    key.add(1);
+
+    assertThatThrownBy(() -> Frozen.of(set)).hasMessageContaining("hash code has changed");
+  }
+
   @Test
   void sortedSetsThatFollowAPlainElementStayApart() {
     var all = new LinkedHashSet<Object>(List.of("plain", descending(1), descending(2)));
@@ -219,6 +280,7 @@ class FrozenTest {
             Collections.emptyMap(),
             Collections.singletonMap(1, 1),
             List.of(inner),
+            List.of(inner, inner, inner).subList(0, 1),
             Stream.of(inner).toList());
     for (Object original : originals) {
       Object copy = Frozen.of(original).thaw();
