@@ -39,7 +39,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B11 | [Under `--time`, checks passed after no step, and plans called samples exhaustive](bug-11-a-pass-without-a-step.md) | Fixed |
 | B12 | [Bug 12: `conform` passed entries that it had not judged](bug-12-conform-passed-unjudged-entries.md) | Fixed |
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
-| B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Partly fixed |
+| B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
 | B16 | [A folder from an abandoned history erases live replicas](bug-16-abandoned-history.md) | Open |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |

@@ -156,7 +156,7 @@ public final class Check implements Cloneable {
   public Check clockReadingsOn(int node, long... millis) {
     var byNode = new TreeMap<>(clockReadingsByNode);
     byNode.put(node, readings(millis));
-    return change(check -> check.clockReadingsByNode = Collections.unmodifiableMap(byNode));
+    return change(check -> check.clockReadingsByNode = byNode);
   }
 
   private static List<Long> readings(long... millis) {
@@ -301,7 +301,7 @@ public final class Check implements Cloneable {
 
   /** The nodes whose clocks have readings of their own. */
   public Map<Integer, List<Long>> clockReadingsByNode() {
-    return clockReadingsByNode;
+    return Collections.unmodifiableMap(clockReadingsByNode);
   }
 
   public boolean isLengthy() {

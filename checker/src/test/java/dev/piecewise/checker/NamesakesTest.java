@@ -7,6 +7,8 @@ import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.junit.CheckTests;
 import dev.piecewise.checker.plan.Argument;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class NamesakesTest {
@@ -32,5 +34,47 @@ class NamesakesTest {
       assertThatThrownBy(() -> new Argument(plan).verifyFor(List.of(other)))
           .hasMessageContaining("is not the one that a suite lists");
     }
+  }
+
+  @Test
+  void aNamesakeThatCannotBeComparedIsRefused() {
+    Function<Boolean, Check> opaque = holds -> PASSING.invariant("it", Predicate.not(_ -> !holds));
+    Check failing = opaque.apply(false);
+    argumentBy(failing).verifyFor(List.of(failing));
+    assertThatThrownBy(() -> argumentBy(failing).verifyFor(List.of(opaque.apply(true))))
+        .hasMessageContaining("give the plan the very object that the suite lists");
+  }
+
+  @Test
+  void everyStageOfASearchIsCompared() {
+    Search finder = Search.deep(Bounds.standard(), 1, 1);
+    Function<Boolean, Check> staged =
+        found -> PASSING.search(PASSING.search().from("there", _ -> found, finder, 1));
+    Argument argument = argumentBy(staged.apply(false));
+    argument.verifyFor(List.of(staged.apply(false)));
+    assertThatThrownBy(() -> argument.verifyFor(List.of(staged.apply(true))))
+        .hasMessageContaining("is not the one that a suite lists");
+  }
+
+  @Test
+  void thePlansTestRefusesANamesakeToo() {
+    Suite suite =
+        new Suite() {
+          @Override
+          public List<Check> checks() {
+            return List.of(PASSING);
+          }
+
+          @Override
+          public List<Plan> plans() {
+            return List.of(Plan.named("plan").about(FAILING.subject()).by(FAILING));
+          }
+        };
+    assertThatThrownBy(CheckTests.of(suite).findFirst().orElseThrow().getExecutable()::execute)
+        .hasMessageContaining("is not the one that a suite lists");
+  }
+
+  private static Argument argumentBy(Check check) {
+    return new Argument(Plan.named("plan").about(check.subject()).by(check));
   }
 }

@@ -2,14 +2,19 @@ package dev.piecewise.checker.junit;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.plan.Argument;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.DynamicTest;
@@ -27,15 +32,24 @@ public final class CheckTests {
   }
 
   public static Stream<DynamicTest> of(Suite suite, Options options) {
+    Map<String, Check> listed = Suite.byName(suite.checks());
     return Stream.concat(
         suite.plans().stream()
-            .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), plan::verify)),
-        Suite.byName(suite.checks()).values().stream()
+            .map(
+                plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> verify(plan, listed))),
+        listed.values().stream()
             .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
             .map(
                 check ->
                     DynamicTest.dynamicTest(
                         check.name(), () -> assertPasses(check, options.suite(suite.getClass())))));
+  }
+
+  /** A plan may also rest on the checks of other suites, which have tests of their own. */
+  private static void verify(Plan plan, Map<String, Check> listed) {
+    var running = new HashMap<>(listed);
+    plan.checks().forEach(check -> running.putIfAbsent(check.name(), check));
+    new Argument(plan).verifyFor(List.copyOf(running.values()));
   }
 
   public static Result assertPasses(Check check, Options options) {

@@ -84,7 +84,7 @@ public final class Argument {
     Map<String, Check> byName = Suite.byName(running);
     for (Check check : plan.checks()) {
       Check other = byName.get(check.name());
-      if (!check.equals(other) && !declarationOf(check).equals(declarationOf(other))) {
+      if (!check.equals(other) && !pictureOf(check).equals(pictureOf(other))) {
         throw refusal(
             "its check %s is not the one that a suite lists by that name. Rename one of them",
             check.name());
@@ -93,31 +93,16 @@ public final class Argument {
     return verify();
   }
 
-  private static List<Object> declarationOf(Check check) {
-    Piece all = check.surrounding(check.subject());
-    return List.of(
-        Identity.ofParts(all, true),
-        check.model().map(model -> Identity.ofParts(model, true)),
-        all.composition().watches().stream().map(it -> named(it.name(), it.factory())).toList(),
-        Stream.of(
-                check.invariants(),
-                check.goals(),
-                check.finishes(),
-                check.constraints(),
-                check.damageGuards(),
-                check.readiness())
-            .map(each -> each.stream().map(it -> named(it.name(), it.predicate())).toList())
-            .toList(),
-        check.marks(),
-        line(check, check.search().getClass().getSimpleName()));
-  }
-
-  /** A lambda is known by its class, and by what it captures if that can be copied. */
-  private static List<Object> named(String name, Object lambda) {
+  /** All that a check declares. A lambda is known by its class and by what it captures. */
+  private Frozen pictureOf(Check check) {
     try {
-      return List.of(name, Frozen.of(lambda));
-    } catch (CannotCopy _) {
-      return List.of(name, lambda.getClass());
+      return Frozen.of(check);
+    } catch (CannotCopy e) {
+      throw refusal(
+          "its check %s cannot be compared with the one that a suite lists by that name. %s"
+              + " Rename one of them if they differ, or give the plan the very object that the"
+              + " suite lists",
+          check.name(), e.getMessage());
     }
   }
 

@@ -96,7 +96,8 @@ record Workload(
 
   /** More at once than admission control lets in. Each result shows how many went before it. */
   static Workload threeIncrements() {
-    return new Workload(3, false, List.of(Collections.nCopies(3, run(new Op.Increment(B, 1)))));
+    return new Workload(
+        3, false, List.of(List.copyOf(Collections.nCopies(3, run(new Op.Increment(B, 1))))));
   }
 
   /** Enough at once to have the client shed. The audit shows what became of each transfer. */

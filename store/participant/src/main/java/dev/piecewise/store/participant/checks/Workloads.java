@@ -73,7 +73,7 @@ final class Workloads {
 
   /** One shard: each builds on a write that the table may not show yet. */
   static final List<Errand> THREE_IN_A_ROW =
-      Collections.nCopies(3, transact(0, 0, Part.of(new Op.Increment(HERE, 1))));
+      List.copyOf(Collections.nCopies(3, transact(0, 0, Part.of(new Op.Increment(HERE, 1)))));
 
   static final List<Errand> WRITE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(HERE, 1))), readVersion(HERE));
@@ -198,7 +198,7 @@ final class Workloads {
   static final List<Errand> CREATE_AND_READ =
       List.of(transact(0, 0, Part.of(new Op.Increment(UNSET, 1))), readVersion(UNSET));
 
-  static final List<Errand> VERSIONS = Collections.nCopies(12, readVersion(HERE));
+  static final List<Errand> VERSIONS = List.copyOf(Collections.nCopies(12, readVersion(HERE)));
 
   static final List<Errand> SCAN_AND_COUNT =
       List.of(new Errand.Scan(Cursors.of(HERE), 1), new Errand.Count(0));
@@ -262,12 +262,13 @@ final class Workloads {
 
   /** Two shards, and errands of every kind that are made up anew in each run. */
   static final List<Errand> ANYTHING =
-      Collections.nCopies(
-          12,
-          new Repertoire(
-              List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)),
-              ID,
-              DEADLINE_MILLIS));
+      List.copyOf(
+          Collections.nCopies(
+              12,
+              new Repertoire(
+                  List.of(List.of(HERE, HERE, HERE, ALSO_HERE, UNSET), List.of(THERE)),
+                  ID,
+                  DEADLINE_MILLIS)));
 
   /** The same beside a large value, since hardly one made-up run in a thousand fetches one. */
   static final List<Errand> ANYTHING_LARGE =
