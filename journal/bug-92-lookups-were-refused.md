@@ -8,7 +8,7 @@
 
 **Test.** `MisbehavingHandlerTest.aConstantSetMayBeAskedButNotIterated`.
 
-**Cost.** None. A key with a branch in it, such as `a ? b : c`, is still refused, and has to go into a variable first.
+**Cost.** None.
 
 **Review.** An independent review tried six ways to let the order out through what the scan now follows: a constructor, a concatenation, a method reference, a capturing lambda, `toArray`, and an
 argument beneath a computed one. Each was still refused.

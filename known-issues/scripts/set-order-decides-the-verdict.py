@@ -2,17 +2,17 @@
 from probe import *
 
 suite("""
-  record Names(Set<String> all) {}
-  static final Names NAMES = new Names(Set.of("ann", "bob"));
-  record Made(String first) implements Machine<Object> {
-    public void receive(Object m, Context c) { Require.that(Set.of("ann", "bob").iterator().next().equals(first), "it is first"); }
+  enum Name { ANN, BOB }
+  static final List<String> NAMES = List.copyOf(Set.of("ann", "bob"));
+  record Hashed(Name first) implements Machine<Object> {
+    public void receive(Object m, Context c) { Require.that(new HashSet<>(List.of(Name.values())).iterator().next() == first, "it is first"); }
   }
-  record Nested(String first) implements Machine<Object> {
-    public void receive(Object m, Context c) { Require.that(NAMES.all().iterator().next().equals(first), "it is first"); }
+  record Listed(String first) implements Machine<Object> {
+    public void receive(Object m, Context c) { Require.that(NAMES.getFirst().equals(first), "it is first"); }
   }
   public List<Check> checks() {
-    return List.of(check("made-ann", () -> new Made("ann"), 1), check("made-bob", () -> new Made("bob"), 1),
-        check("nested-ann", () -> new Nested("ann"), 1), check("nested-bob", () -> new Nested("bob"), 1));
+    return List.of(check("hashed-ann", () -> new Hashed(Name.ANN), 1), check("hashed-bob", () -> new Hashed(Name.BOB), 1),
+        check("listed-ann", () -> new Listed("ann"), 1), check("listed-bob", () -> new Listed("bob"), 1));
   }
 """)
 found = check("probe", "--all")[1] or cannot_tell("no report")

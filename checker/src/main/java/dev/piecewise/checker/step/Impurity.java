@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -15,18 +14,19 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Reads a machine's bytecode for clocks, randomness and threads. Running a handler twice cannot be
  * trusted to show them: two readings of a clock are usually equal. Nor does it show the order of a
- * constant set, which changes only from one JVM to the next.
+ * set that is constant or new, which changes only from one JVM to the next.
  */
 final class Impurity {
   private static final Pattern FORBIDDEN =
@@ -57,24 +57,16 @@ final class Impurity {
     }
   }
 
-  private final ClassLoader loader;
+  private final Class<?> machine;
+  private final Set<MethodModel> reached = new LinkedHashSet<>();
   private final Map<String, Optional<ClassModel>> classes = new HashMap<>();
-  private final Set<Call> seen = new HashSet<>();
+  private final Set<Call> seen = new LinkedHashSet<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
 
   private Impurity(Class<?> machine) {
-    loader = machine.getClassLoader();
+    this.machine = machine;
     for (Class<?> each = machine; each != null; each = each.getSuperclass()) {
-      String owner = each.getName().replace('.', '/');
-      methodsOf(owner)
-          .filter(method -> !method.methodName().equalsString("<clinit>"))
-          .forEach(
-              method ->
-                  waiting.add(
-                      new Call(
-                          owner,
-                          method.methodName().stringValue(),
-                          method.methodType().stringValue())));
+      callsInto(each.getName().replace('.', '/')).forEach(waiting::add);
     }
   }
 
@@ -87,20 +79,21 @@ final class Impurity {
                   Kind.NONDETERMINISM,
                   machine.getSimpleName() + " is not deterministic: " + finding,
                   piece,
-                  "Take clocks, choices and timers from the Context. Make a constant whose order"
-                      + " can show a list, a TreeSet or a TreeMap.");
+                  "Take clocks, choices and timers from the Context. Where order can show, use"
+                      + " a list, a TreeSet or a TreeMap.");
             });
   }
 
   private String search() {
-    while (!waiting.isEmpty()) {
+    while (!waiting.isEmpty() || addImplementations()) {
       Call caller = waiting.remove();
-      List<Instruction> code = codeOf(caller);
-      Optional<String> constant = UnorderedConstants.exposedBy(code, loader);
-      if (constant.isPresent()) {
-        return caller + " can see the order of " + constant.get();
-      }
-      for (Call callee : code.stream().flatMap(Impurity::callsOf).toList()) {
+      List<MethodModel> found = methodsFor(caller);
+      reached.addAll(found);
+      for (Call callee :
+          found.stream()
+              .flatMap(method -> method.code().orElseThrow().elementStream())
+              .flatMap(Impurity::callsOf)
+              .toList()) {
         if (FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
           return caller + " calls " + callee;
         } else if (seen.add(callee)) {
@@ -108,19 +101,39 @@ final class Impurity {
         }
       }
     }
-    return null;
+    return new UnorderedFlow(machine, List.copyOf(reached)).search();
   }
 
-  private List<Instruction> codeOf(Call caller) {
-    return methodsOf(caller.owner)
+  /** A call may also reach a method of that name in any class that the code constructs. */
+  private boolean addImplementations() {
+    Set<String> called =
+        seen.stream().map(call -> call.name + call.descriptor).collect(Collectors.toSet());
+    for (Call made : seen.stream().filter(call -> call.name.equals("<init>")).toList()) {
+      callsInto(made.owner)
+          .filter(
+              call -> !call.name.equals("<init>") && called.contains(call.name + call.descriptor))
+          .filter(seen::add)
+          .forEach(waiting::add);
+    }
+    return !waiting.isEmpty();
+  }
+
+  private Stream<Call> callsInto(String owner) {
+    return methodsOf(owner)
+        .filter(method -> !method.methodName().equalsString("<clinit>"))
+        .map(
+            method ->
+                new Call(
+                    owner, method.methodName().stringValue(), method.methodType().stringValue()));
+  }
+
+  private List<MethodModel> methodsFor(Call call) {
+    return methodsOf(call.owner)
         .filter(
             method ->
-                method.methodName().equalsString(caller.name)
-                    && method.methodType().equalsString(caller.descriptor))
-        .flatMap(method -> method.code().stream())
-        .flatMap(code -> code.elementStream())
-        .filter(Instruction.class::isInstance)
-        .map(Instruction.class::cast)
+                method.methodName().equalsString(call.name)
+                    && method.methodType().equalsString(call.descriptor)
+                    && method.code().isPresent())
         .toList();
   }
 
@@ -155,7 +168,7 @@ final class Impurity {
     if (owner.startsWith("java/") || owner.startsWith("org/slf4j/")) {
       return Optional.empty();
     }
-    try (InputStream bytes = loader.getResourceAsStream(owner + ".class")) {
+    try (InputStream bytes = machine.getClassLoader().getResourceAsStream(owner + ".class")) {
       return bytes == null
           ? Optional.empty()
           : Optional.of(ClassFile.of().parse(bytes.readAllBytes()));

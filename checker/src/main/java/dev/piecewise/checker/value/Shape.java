@@ -195,6 +195,13 @@ final class Shape {
     }
   }
 
+  /** The fields that an enum adds, if it is open to reflection. */
+  static Field[] fieldsOf(Enum<?> constant) {
+    return Stream.of(constant.getDeclaringClass().getDeclaredFields())
+        .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
+        .toArray(Field[]::new);
+  }
+
   private static Field[] fieldsOf(Class<?> type) {
     var fields = new ArrayList<Field>();
     for (Class<?> each = type; each != null; each = each.getSuperclass()) {
@@ -230,8 +237,12 @@ final class Shape {
   }
 
   Object get(Object object, int field) {
+    return get(object, fields[field]);
+  }
+
+  static Object get(Object object, Field field) {
     try {
-      return fields[field].get(object);
+      return field.get(object);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
     }

@@ -1,0 +1,253 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.ALICE;
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.between;
+import static dev.piecewise.checker.Fixtures.violationOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Fixtures.Greeter;
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** The order of {@code Set.of} differs between JVMs, so no verdict may rest on it. */
+class SetOrderTest {
+  record Names(Set<String> all) {}
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  enum Team {
+    ONLY;
+
+    final Set<String> names = Set.of("ann", "bob");
+  }
+
+  private static final Names NAMES = new Names(Set.of("ann", "bob"));
+  private static final List<Set<String>> TEAMS = List.of(Set.of("ann", "bob"));
+
+  abstract static class Looker extends Idle {
+    Object seen;
+  }
+
+  private static Set<Integer> both() {
+    return Set.of(1, 2);
+  }
+
+  private static long firstOf(long offset, Set<Integer> all) {
+    return offset + all.iterator().next();
+  }
+
+  static final class AtOnce extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Set.of("ann", "bob").iterator().next();
+    }
+  }
+
+  static final class InAVariable extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<?> all = message.equals(1) ? Set.of(1) : Set.of(1, 2);
+      long count = 0;
+      for (Object each : all) {
+        count++;
+        seen = List.of(each, count);
+      }
+    }
+  }
+
+  static final class InALaterRound extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<?> all = Set.of(1);
+      for (int round = 0; round < 2; round++) {
+        seen = List.copyOf(all);
+        all = Set.of(1, 2);
+      }
+    }
+  }
+
+  static final class InACatchBlock extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<?> all = Set.of(1, 2);
+      try {
+        seen = (Integer) message;
+      } catch (ClassCastException _) {
+        seen = List.copyOf(all);
+      }
+    }
+  }
+
+  static final class ThroughAField extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Set.of(1, 2);
+      seen = "" + seen;
+    }
+  }
+
+  static final class ThroughARecord extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new Names(Set.of("ann", "bob")).all().stream().toList();
+    }
+  }
+
+  static final class ThroughMethods extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = firstOf(1L, both());
+    }
+  }
+
+  static final class ThroughALambda extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<?, ?> all = Map.of(1, 1, 2, 2);
+      Runnable look = () -> seen = all.keySet().iterator().next();
+      look.run();
+    }
+  }
+
+  static final class ThroughAReference extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Stream.of(List.of(1, 2)).map(Set::copyOf).flatMap(Set::stream).toList();
+    }
+  }
+
+  static final class ThroughACollector extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Stream.of(1, 2).collect(Collectors.toUnmodifiableSet()).forEach(each -> seen = each);
+    }
+  }
+
+  record Picker() implements Supplier<Object> {
+    @Override
+    public Object get() {
+      return both().iterator().next();
+    }
+  }
+
+  static final class BehindAnInterface extends Looker {
+    final Supplier<Object> picker = new Picker();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = picker.get();
+    }
+  }
+
+  static final class InAStaticRecord extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = NAMES.all().iterator().next();
+    }
+  }
+
+  static final class InAStaticList extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = TEAMS.getFirst().iterator().next();
+    }
+  }
+
+  static final class InAnEnum extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Team.ONLY.names.iterator().next();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aMachineThatCanSeeTheOrderIsRefused() {
+    return forEach(
+        List.of(
+            AtOnce::new,
+            InAVariable::new,
+            InALaterRound::new,
+            InACatchBlock::new,
+            ThroughAField::new,
+            ThroughARecord::new,
+            ThroughMethods::new,
+            ThroughALambda::new,
+            ThroughAReference::new,
+            ThroughACollector::new,
+            BehindAnInterface::new,
+            InAStaticRecord::new,
+            InAStaticList::new,
+            InAnEnum::new),
+        check ->
+            assertThat(violationOf(check, OPTIONS).promise()).contains("can see the order of"));
+  }
+
+  static final class Asks extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<String> all = Set.of("ann", "bob");
+      seen = all.contains(message.equals(1) ? "ann" : "cy") && NAMES.all().size() > 1;
+      seen = List.of(seen, Stream.of("ann").allMatch(all::contains), Map.of(1, 2, 3, 4).get(1));
+    }
+  }
+
+  static final class Sorts extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = List.of(new TreeSet<>(both()).first(), NAMES.all().stream().sorted().toList());
+    }
+  }
+
+  static final class Sends extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      context.send(ALICE.at(0), new Names(Set.of("ann", "bob")));
+    }
+  }
+
+  static final class Keeps extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = both();
+    }
+  }
+
+  static final class ReusesAVariable extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      if (message.equals(1)) {
+        Set<?> all = Set.of(1, 2);
+        seen = all.size();
+      } else {
+        List<?> all = List.of(1, 2);
+        seen = all.iterator().next();
+      }
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aMachineThatCannotPasses() {
+    return forEach(
+        List.of(Asks::new, Sorts::new, Sends::new, Keeps::new, ReusesAVariable::new),
+        check -> assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED));
+  }
+
+  private static Stream<DynamicTest> forEach(
+      List<Supplier<Machine<Object>>> machines, Consumer<Check> test) {
+    return DynamicTest.stream(
+        machines.stream(),
+        machine -> machine.get().getClass().getSimpleName(),
+        machine -> test.accept(between(() -> new Greeter("look"), machine)));
+  }
+}
