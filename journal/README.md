@@ -107,3 +107,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
 | B94 | [Shards go on reading large values for clients that have gone](bug-94-abandoned-large-reads.md) | Open |
+| B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |

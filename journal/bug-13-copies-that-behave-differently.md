@@ -16,7 +16,7 @@ The copy of a `List.of` that holds sets or mutable objects was too lenient as we
 **Equal lists.** The first fix left `List.of(1)` and `Stream.of(1).toList()` as one state, though only the first throws on `contains(null)`. So a machine was `exhausted` if the lenient
 list was met first. States, messages and the events that monitors see are now the same only if their collections are equally strict, at any depth. The copy of a `subList` of a `List.of` is now strict too.
 `EqualListsTest` has a test for each of the three, and `FrozenTest` has the `subList` as a thirteenth original. Hash codes are unchanged. Of 27 exhaustive checks of the store and the examples
-that were compared, none gained a state.
+that were compared, none gained a state. A trace does not yet tell two such messages apart: [B103](bug-103-equal-messages-in-a-trace.md).
 
 **Review.** An independent review reran the script, which passes. It found two other copies that behave differently: [B90](bug-90-comparator-reads-a-later-field.md)
 and [B91](bug-91-keys-that-change-in-place.md).
