@@ -190,7 +190,7 @@ public final class Host implements Machine<Object> {
       }
       case Post.OpenDirectory _ when chart.equals(Chart.NONE) -> tenants.openDirectory(context);
       case Post.RestoreChart(Chart founding, List<Disk.Row> rows) when chart.equals(Chart.NONE) ->
-          adopt(Rows.chartIn(rows, founding), context);
+          adopt(Rows.chartIn(rows, founding), Rows.erasIn(rows), context);
       case Post.ReplaceDirectory _, Post.OpenDirectory _, Post.RestoreChart _ -> {}
       case Placement.Ask ask -> tell(new Post.Forward(ask), context);
       case Post.Echo echo when echo.route().isEmpty() -> tell(echo, context);
