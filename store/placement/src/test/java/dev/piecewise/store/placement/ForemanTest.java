@@ -32,7 +32,8 @@ class ForemanTest {
     var roll = new Roll(register, SETTINGS.patience());
     survivors.forEach(node -> roll.hear(node, 0, 0));
 
-    new Foreman(register, roll, SETTINGS).giveUpOnTheDead(ignoringMarks());
+    new Foreman(register, roll, new TaskMonitor(register, roll, SETTINGS.patience()), SETTINGS)
+        .giveUpOnTheDead(ignoringMarks());
 
     Group child = register.draft().group(1).orElseThrow();
     assertThat(child.members()).containsExactlyInAnyOrderElementsOf(survivors);
