@@ -40,7 +40,7 @@ record Damage(Processes processes, Path attic) {
    * was busy keeps its clients out for the first seconds, in which they might see stale data.
    */
   void restore(int node) throws IOException {
-    Vandal.replace(processes.data(node), backup(node));
+    Snapshot.putBack(backup(node), processes.data(node));
     Files.deleteIfExists(processes.data(node).resolve("was-busy"));
   }
 
@@ -99,7 +99,7 @@ record Damage(Processes processes, Path attic) {
           };
       case OLDER_FOLDER ->
           () -> {
-            Vandal.replace(data, backup(node));
+            Snapshot.putBack(backup(node), data);
             return "all since its backup";
           };
       case TORN_LOG, FLIPPED_LOG -> {

@@ -2,6 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.cluster.Status.Health;
@@ -114,9 +115,10 @@ class DurabilityTest {
 
   private void damage(TestCluster cluster, int node, Damage damage) throws IOException {
     cluster.kill(node);
-    Folders.erase(cluster.data(node));
     if (damage == Damage.OLDER_COPY) {
-      copy(attic.resolve("copy-" + node), cluster.data(node));
+      Snapshot.putBack(attic.resolve("copy-" + node), cluster.data(node));
+    } else {
+      Folders.erase(cluster.data(node));
     }
     cluster.start(node);
   }

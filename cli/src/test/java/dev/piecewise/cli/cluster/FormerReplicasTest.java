@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -42,8 +43,7 @@ class FormerReplicasTest {
 
       cluster.killAll();
       for (int node : FORMER) {
-        Folders.erase(cluster.data(node));
-        DurabilityTest.copy(backups.resolve("node-" + node), cluster.data(node));
+        Snapshot.putBack(backups.resolve("node-" + node), cluster.data(node));
         cluster.start(node);
       }
       assertNeverAnswers(cluster);
@@ -76,8 +76,7 @@ class FormerReplicasTest {
       set(cluster, 0, "new");
 
       List.of(0, 2).forEach(cluster::kill);
-      Folders.erase(cluster.data(0));
-      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
       assertNeverAnswers(cluster);
 
@@ -108,8 +107,7 @@ class FormerReplicasTest {
                   && it.count(Health.MOVING) == 0);
       set(cluster, 0, "new");
       List.of(0, 3).forEach(cluster::kill);
-      Folders.erase(cluster.data(0));
-      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
       assertNeverAnswers(cluster);
 

@@ -5,6 +5,7 @@ import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static dev.piecewise.cli.cluster.PlacementTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -128,8 +129,7 @@ class RecoverTest {
       cluster.awaitHealthy();
 
       cluster.kill(0);
-      Folders.erase(cluster.data(0));
-      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
       awaitLeader(cluster, 0);
       assertAllRead(cluster, 0);
@@ -247,14 +247,12 @@ class RecoverTest {
       write(cluster, 0);
       cluster.killAll();
       DurabilityTest.copy(cluster.data(0), backups.resolve("between"));
-      Folders.erase(cluster.data(2));
-      DurabilityTest.copy(backups.resolve("before"), cluster.data(2));
+      Snapshot.putBack(backups.resolve("before"), cluster.data(2));
       loseTwoDisksAndRecover(cluster);
       try (var client = cluster.connect(1)) {
         insist(client, "SET", "key0", "second");
         cluster.kill(0);
-        Folders.erase(cluster.data(0));
-        DurabilityTest.copy(backups.resolve("between"), cluster.data(0));
+        Snapshot.putBack(backups.resolve("between"), cluster.data(0));
         cluster.start(0);
         awaitLeader(cluster, 0);
         assertThat(insist(client, "GET", "key0")).isEqualTo(new Reply.Bulk("second"));

@@ -4,6 +4,7 @@ import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -155,8 +156,7 @@ class ShardReconciliationTest {
   private void restore(TestCluster cluster, List<Integer> nodes) throws IOException {
     nodes.forEach(cluster::kill);
     for (int node : nodes) {
-      Folders.erase(cluster.data(node));
-      DurabilityTest.copy(backups.resolve("node-" + node), cluster.data(node));
+      Snapshot.putBack(backups.resolve("node-" + node), cluster.data(node));
       cluster.start(node);
     }
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,6 +28,10 @@ final class DrivenGroup {
   private final Queue<Runnable> work = new ArrayDeque<>();
   private final List<Node> nodes = ALL.stream().map(Node::new).toList();
 
+  record Backup(Map<Bytes, Object> rows, List<Object> applied) {}
+
+  long clockMillis;
+
   /** The first node leads. */
   DrivenGroup() {
     for (Node node : nodes) {
@@ -39,6 +44,32 @@ final class DrivenGroup {
 
   Node node(int id) {
     return nodes.get(id);
+  }
+
+  /** Lets timers fire for long enough to elect a leader, and empties each estranged replica. */
+  void run() {
+    for (int round = 0; round < 10; round++) {
+      for (Node node : nodes) {
+        if (node.status().leader() == Log.NOBODY
+            || !node(node.status().leader()).status().elected()) {
+          node.fire(Reminder.Plain.TIMEOUT);
+        }
+        node.beat(1);
+        if (node.estranged) {
+          node.estranged = false;
+          node.bootEmpty();
+        }
+      }
+    }
+  }
+
+  void restartAll() {
+    nodes.forEach(Node::boot);
+    run();
+  }
+
+  Optional<Node> leader() {
+    return nodes.stream().filter(node -> node.status().leading()).findAny();
   }
 
   private void settle() {
@@ -55,10 +86,12 @@ final class DrivenGroup {
     final Map<String, Long> poolBytes = new HashMap<>();
 
     final Map<String, Long> othersHold = new HashMap<>();
+    long place = StoredLog.ANYWHERE;
     int replicasOnNode = 1;
     boolean cutOff;
     int commandsRead;
     int fetches;
+    boolean estranged;
 
     private final int id;
     private final Set<Object> timers = new HashSet<>();
@@ -75,15 +108,30 @@ final class DrivenGroup {
     void boot() {
       timers.clear();
       incarnation++;
-      replica = Replica.withoutOwner(ReplicationSettings.standard());
+      replica = new Replica(ReplicationSettings.standard(), place);
       replica.start(this);
-      replica.receive(new Log.Open(position, Log.NO_STAMP), this);
+      replica.receive(new Log.Listed(0, ALL), this);
+      replica.receive(
+          new Log.Open(position, applied.isEmpty() ? Log.NO_STAMP : Log.stampOf(applied.getLast())),
+          this);
     }
 
     void bootEmpty() {
-      rows.clear();
-      position = 0;
+      restore(new Backup(Map.of(), List.of()));
       boot();
+    }
+
+    Backup backUp() {
+      return new Backup(Map.copyOf(rows), List.copyOf(applied));
+    }
+
+    /** It takes effect at the next boot. */
+    void restore(Backup backup) {
+      rows.clear();
+      rows.putAll(backup.rows());
+      applied.clear();
+      applied.addAll(backup.applied());
+      position = applied.size();
     }
 
     void finishCopyAt(long copied) {
@@ -130,6 +178,7 @@ final class DrivenGroup {
       switch (message) {
         case Log.Lead lead -> reign = lead.reign();
         case Log.Fetch _ -> fetches++;
+        case Log.Estranged _ -> estranged = true;
         case Log.Apply(long at, Object command) -> {
           position = at;
           applied.add(command);
@@ -222,7 +271,7 @@ final class DrivenGroup {
 
     @Override
     public long clockMillis() {
-      return 0;
+      return clockMillis;
     }
 
     @Override

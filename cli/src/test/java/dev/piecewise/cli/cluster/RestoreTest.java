@@ -1,0 +1,142 @@
+package dev.piecewise.cli.cluster;
+
+import static dev.piecewise.cli.cluster.PlacementTest.assertAllRead;
+import static dev.piecewise.cli.cluster.PlacementTest.insist;
+import static dev.piecewise.cli.cluster.PlacementTest.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.faults.Snapshot;
+import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.cli.cluster.Status.Life;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups come back, on real processes. */
+@Execution(ExecutionMode.CONCURRENT)
+class RestoreTest {
+  private static final String[] STILL = {"--no-balance", "--repair-after=3600"};
+
+  @TempDir Path dir;
+  @TempDir Path backups;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskFromTheHistoryBeforeARestoreCatchesUp(boolean allRestart) throws Exception {
+    List<Integer> all = List.of(0, 1, 2, 3);
+    try (var cluster = TestCluster.start(dir, all.size(), 1, STILL)) {
+      backUp(cluster, "monday", all);
+      startAll(cluster);
+      cluster.run("move", 0, "--to", "1,2,3").succeeds();
+      cluster.run("split", 0).succeeds();
+      set(cluster, "tuesday");
+      backUp(cluster, "tuesday", all);
+      for (int node : all) {
+        Snapshot.putBack(backups.resolve("monday-" + node), cluster.data(node));
+      }
+      startAll(cluster);
+      write(cluster, 0);
+
+      (allRestart ? all : List.of(2)).forEach(cluster::kill);
+      Snapshot.putBack(backups.resolve("tuesday-2"), cluster.data(2));
+      startAll(cluster);
+      assertThat(cluster.status().shards())
+          .singleElement()
+          .matches(it -> it.replicas().contains(0));
+      cluster.kill(0);
+      assertAllRead(cluster, 2);
+    }
+  }
+
+  @Test
+  void copiesOfMostFoldersServeOnlyOnAnOperatorsWord() throws Exception {
+    List<Integer> all = List.of(0, 1, 2);
+    try (var cluster = TestCluster.start(dir, all.size(), 1, STILL)) {
+      write(cluster, 0);
+      backUp(cluster, "monday", all);
+      for (int node : List.of(0, 1)) {
+        Folders.erase(cluster.data(node));
+        DurabilityTest.copy(backups.resolve("monday-" + node), cluster.data(node));
+      }
+      all.forEach(cluster::start);
+      try (var client = cluster.connect(2)) {
+        for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+          assertThat(client.call("GET", "key0")).matches(Reply::asksAgain);
+        }
+      }
+      assertThat(cluster.run("status").out())
+          .contains("odes 0 and 1 are on a copied folder", "`recover --accept-data-loss`");
+
+      recover(cluster);
+      assertAllRead(cluster, 0);
+      cluster.awaitHealthy();
+      cluster.killAll();
+      startAll(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerReplicaStaysWhileItMayBeTheLastCopy(boolean othersReturnEmpty) throws Exception {
+    List<Integer> present = List.of(3, 4, 5);
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL)) {
+      write(cluster, 0);
+      cluster.awaitHealthy();
+      backUp(cluster, "before", List.of(0));
+      startAll(cluster);
+      cluster.run("move", 0, "--to", "3,4,5").succeeds();
+      cluster.await(
+          "the others have erased theirs", _ -> cluster.marks("replica erased", 1, 2) == 2);
+      cluster.kill(0);
+      for (int node : present) {
+        cluster.kill(node);
+        Folders.erase(cluster.data(node));
+      }
+      Snapshot.putBack(backups.resolve("before-0"), cluster.data(0));
+      cluster.start(0);
+      if (othersReturnEmpty) {
+        present.forEach(cluster::start);
+      }
+      cluster.await("node 0 has caught up", it -> it.nodes().getFirst().state() == Life.UP);
+
+      Verb recovery = othersReturnEmpty ? recover(cluster) : recover(cluster, "--lost", "3,4,5");
+      assertThat(recovery.out())
+          .contains("Shard 0 restarts from node 0", "latest writes may be lost");
+      assertAllRead(cluster, 1);
+      cluster.awaitHealthy();
+    }
+  }
+
+  private void backUp(TestCluster cluster, String name, List<Integer> nodes) throws IOException {
+    nodes.forEach(cluster::kill);
+    for (int node : nodes) {
+      DurabilityTest.copy(cluster.data(node), backups.resolve(name + "-" + node));
+    }
+  }
+
+  private static void startAll(TestCluster cluster) {
+    cluster.run("up").succeeds();
+    cluster.await(
+        "every node is up",
+        it -> it.allHealthy() && it.nodes().stream().allMatch(node -> node.state() == Life.UP));
+  }
+
+  private static void set(TestCluster cluster, String key) throws IOException {
+    try (var client = cluster.connect(0)) {
+      assertThat(insist(client, "SET", key, "1")).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+
+  private static Verb recover(TestCluster cluster, Object... flags) {
+    return cluster.run("recover", "--accept-data-loss", "--timeout", "90s", flags).succeeds();
+  }
+}
