@@ -105,7 +105,8 @@ final class Peers {
   /** The highest committed index that no peer needs, or that is too far back to keep for it. */
   long forgettable() {
     var retention = settings.retention();
-    long index = log.commitIndex();
+    // Followers may commit ahead of this disk, and a crash would then leave it needing a snapshot.
+    long index = Math.min(log.commitIndex(), log.durableIndex());
     for (Peer peer : all()) {
       long bytes = peer.isPresumedDead() ? budget.bytesForSilent() : retention.bytesForSlow();
       index = Math.min(index, log.sizes().startOfLast(bytes, peer.matched(), log.commitIndex()));
