@@ -41,17 +41,17 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
-| B16 | [A folder from an abandoned history erases live replicas](bug-16-abandoned-history.md) | Open |
+| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
-| B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Partly fixed |
+| B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed as far as is possible |
 | B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
-| B21 | [The last copy of a shard erases itself](bug-21-last-copy-is-erased.md) | Partly fixed |
+| B21 | [The last copy of a shard erased itself](bug-21-last-copy-is-erased.md) | Fixed |
 | B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
-| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Open |
-| B24 | [Replaced processes that come back decide differently](bug-24-replaced-processes.md) | Open |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Partly fixed |
+| B24 | [Replaced processes that came back decided differently](bug-24-replaced-processes.md) | Fixed as far as is possible |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
-| B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Open |
+| B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed as far as is possible |
 | B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Fixed |
 | B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
 | B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |

@@ -1,21 +1,38 @@
-# B16. A folder from an abandoned history erases live replicas
+# B16. A folder from an abandoned history erased live replicas
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
-**How it shows.** A cluster is put back to Monday's backup, by a cold restore or by `recover`, and works on. Then one node gets its folder of Tuesday, when a shard had
-been moved. The shard's three healthy replicas erase themselves, and all 40 keys that were written after the restore are gone. If Tuesday had a split instead, the node
-stays `recovering` and some keys get no answer. Apart from that, an operator's clock that is a day ahead during one `recover` lets a folder from before the next one win,
-and an acknowledged write is lost.
+**How it showed.** A cluster is put back to Monday's backup, by a cold restore or by `recover`, and works on. Then one node gets its folder of Tuesday, when a shard had
+been moved. The shard's three healthy replicas erased themselves, and all 40 keys that were written after the restore were gone. If Tuesday had a split instead, the node
+stayed `recovering`. And if the operator's clock was a day ahead during one `recover`, a folder from before the next one won, and an acknowledged write was lost.
 
-**Cause.** Histories have no names. Logs are ordered by the operator's clock, but the topology skips a fixed number of epochs (`Register`), and none after a cold restore,
-so two histories use the same epochs. The directory's `Reign` recalls any later chart at any time, and `Host` takes a higher epoch for being caught up.
+**Cause.** Histories had no names. Two histories used the same epochs for their topologies, and after a cold restore the same terms and indexes for their logs. The higher number won.
 
-**The test.** `known-issues/run B16` runs [topology-of-an-abandoned-history.py](../known-issues/scripts/topology-of-an-abandoned-history.py), which is expected to fail.
-It takes the route of the cold restore. The routes through `recover` and the wrong clock have no test here.
+**The invariant.** Numbers order only the states of one history. No replica takes entries, and no host or directory takes a topology, until it has seen that they go on from its own history.
 
-**The fix left to try.** Keep a list of random history ids in the chart and its fingerprint. Add one at each forced recovery, and at each reign that all members had to
-elect. A host whose chart is no ancestor of a confirmed one must stop, or start empty. Accept a recalled chart only during `recover`, and refuse an operator's clock that
-is far from the nodes' own.
+**Fix, in the logs.** A history can fork only where a log goes on from disks alone: in an election without a majority that has kept running, or in a forced restart. The leader's first entry is then an
+`Origin` with a random name, and each mark lists the last 64 (`History`).
 
-**Why it was not built with the other changes to elections.** Three questions are unanswered. Nothing says which of two histories is right if a directory of [former nodes](bug-26-former-nodes-that-are-cut-off.md)
-confirms the wrong one. A forced directory may hold a draft that never committed. And `recover` itself has to work with hosts whose histories have diverged. Logs also need terms that no other history uses.
+- A follower matches no entry beyond the first origin in which it differs from its leader.
+- If it has committed entries beyond there, it takes nothing. The leader registers it, and once that entry has committed, or every other member holds it, has it emptied and refilled.
+  The same now happens to a table that a committing leader's log contradicts.
+- A vote counts only for a log that has the voter's last committed origin.
+- In a restart of all, a replica of the older history votes as a lost disk, of which an election bears only a minority. "Older" is by the nodes' clocks. So the wrong history can win only if
+  most disks have it *and* a clock was wrong. Otherwise the group stops, and `recover` refuses to choose until the operator has emptied one side.
+
+**Fix, in the topology.** After each origin of its own log, the directory begins an era (`Eras`), once every node has shown that it has no later topology. Until then it still takes a later one back from a host.
+Afterwards a topology that lacks the era goes nowhere. Its host replaces it, when the directory has proven its own to be current or two nodes have answered with a younger one, and the node starts again within its process.
+
+**What cannot be decided.** Nodes that all go back *in place* begin an era without knowing it. If a folder then turns up that knows nodes which they do not, the cluster may be living on at those nodes:
+this is [B26](bug-26-former-nodes-that-are-cut-off.md), seen from the other side. So only an era that `recover` began holds against such a folder. Otherwise its topology is taken, a shard that it had moved stops,
+and [nothing is erased](bug-21-last-copy-is-erased.md). The same goes while no era has begun, because a node that holds replicas has been down since the restore.
+
+**Tests.** `RestoredDisksTest` drives three replicas through a Tuesday with no, one and three restarts, beside a leader and in a restart of all, and has the checker search from those disks.
+`RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` does it with a move and a split on real processes, in place. The checker's own faults cannot make this defect, since its old disks never come from another history.
+The scripts pass in the modes `one-recovery` and `cold-restore` (in place), and so does that of the operator's clock.
+
+**Cost.** New formats for the log and for peers. Each acknowledgement is about 35 bytes longer, and each append about 30. A replica of an abandoned history is erased before its replacement has been copied, and is not set aside.
+
+**What failed.** The first version stopped a group for good when all its nodes restarted with one such disk, which is within the promises. It also deadlocked there a second way: the host could not learn the topology
+without the directory, which waited for that host's replica. The two rules that use clocks came from that. A first draft put the eras into the epoch, which would have kept the founder of
+[B19](bug-19-former-sole-member.md) from ever hearing better.

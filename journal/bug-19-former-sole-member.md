@@ -1,6 +1,6 @@
 # The old disk of a former sole member took over
 
-**State: partly fixed.**
+**State: fixed, but for a disk that goes back in place and knows no other node, where no fix is possible.**
 
 **How it showed.** A shard grew from one replica to more, and its first node went back to a disk that named only itself. During the move it elected itself, and the old value won for good. After the move it
 did the same if it started first after a power cut, and went on once the others were back.
@@ -14,8 +14,8 @@ also applies to a leader, which steps down when it learns a later one. A host th
 
 **Cost.** If a node that a move is bringing in has died, a restarted sole member waits for it, or for `recover`.
 
-**What remains.** If the old disk knows no other node and starts first, it serves until one of them reaches it. What it acknowledges meanwhile is lost. That is the case which cannot be told from a power
-cut, and its script is among the known issues.
+**An old disk that knows no other node.** If it is a copy, [the node knows](bug-24-replaced-processes.md), and waits for the others. If it went back in place and starts first, it serves until one of them reaches it, and what it
+acknowledges meanwhile is lost. That [cannot be told from a power cut](bug-26-former-nodes-that-are-cut-off.md), and its script is among the known issues. Its replicas then lose their trust, and are [emptied and refilled](bug-16-abandoned-history.md).
 
 **Review.** The first fix asked those nodes only in the poll. An independent review broke it with a new seed of the same check: a support that answered a poll from before the crash still counted.
 A vote names the candidate's incarnation, so they now vote too. Such a node also votes for a shorter log, if its own log names the candidate as the only member and it knows of no commit beyond

@@ -1,17 +1,20 @@
-# B21. The last copy of a shard erases itself
+# B21. The last copy of a shard erased itself
 
-**State: open.** An independent review found it at faa236d. Its other half, that stores which were set aside were deleted, is fixed, and described below.
+**State: fixed.** An independent review found it at faa236d. Its other half, that stores which were set aside were deleted, is described below.
 
-**How it shows.** A node dies and is replaced. Later all three current replicas of its shard are lost, and the operator starts every node that can be started, as the
-manual says. The former replica, now the only copy, erases itself, and `recover` starts the shard empty.
+**How it showed.** A node died and was replaced. Later all three current replicas of its shard were lost, and the operator started every node that could be started, as the
+manual says. The former replica, now the only copy, erased itself, and `recover` started the shard empty.
 
-**Cause.** `Host` erases a replica as soon as the topology shows it as surplus, whether or not a current member is alive.
+**Cause.** `Host` erased a replica as soon as the topology showed it as surplus, whether or not a current member was alive.
 
-**The test.** `known-issues/run B21` runs [last-copy-is-erased.py](../known-issues/scripts/last-copy-is-erased.py), which is expected to fail.
+**Fix.** A host keeps a shard's surplus replica, and names it in its reports, until the directory has had an answer from a leader among the shard's present nodes (`Keepers`). When `recover` declares a loss, the directory makes each node
+that still keeps one a guest of its shard. `recover` then weighs that replica like any other, and the move that follows drops it again.
 
-**The fix left to try.** Erase a surplus replica only once a current member has answered, and let `recover` look at surplus replicas.
+**Test.** `RestoreTest.aFormerReplicaStaysWhileItMayBeTheLastCopy`, with the present nodes lost, and with them back on empty folders. The script passes.
 
-## The fixed half: stores that were set aside were deleted
+**Cost.** An erasure waits for two more round trips, and for as long as the shard has no leader. A declaration of loss waits until each other node has reported or has been missed. A replica of a shard that is being split is kept, but not offered to `recover`.
+
+## The other half: stores that were set aside were deleted
 
 **How it showed.** After a bit in the first block of two logs, `recover` gave up the last 2 of 300 acknowledged writes. The nodes then called themselves repaired, and deleted the only logs that had them.
 

@@ -1,15 +1,16 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed for copied files, and open for disks that go back in place.** An independent review found it at faa236d.
 
-**How it shows.** The folders of six running nodes are copied one after the other, and a transfer commits in between. Started together, the copies are `healthy`, and
-balances of 100 and 100 have become 100 and 130.
+**How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
+balances of 100 and 100 had become 100 and 130.
 
-**Cause.** Each shard's replicas agree with each other, so to each group this looks like a power cut. Nothing notices that one folder depends on a write that another
-lacks.
+**Cause.** Each shard's replicas agree with each other, so to each group this looks like a power cut. Nothing notices that one folder depends on a write that another lacks.
 
-**The test.** `known-issues/run B23` runs [copies-of-running-nodes.py](../known-issues/scripts/copies-of-running-nodes.py), which is expected to fail.
+**The partial fix.** A node now [knows a copied folder](bug-24-replaced-processes.md), and a shard with a majority of them waits for `recover`, which [lists what is half applied](bug-27-recover-does-not-list.md).
+`RestoreTest.copiesOfMostFoldersServeOnlyOnAnOperatorsWord` shows it.
 
-**The fix left to try.** Let each node log the highest sync number that it has seen of each other node, carried on messages and passed on by coordinators. `TopologySync`
-compares them, and waits for `recover` if a majority of some group is provably behind. A marker file's inode would be a cheaper guard against copied files, but it misses
-a snapshot of a block device.
+**What remains.** Snapshots of the disks themselves, taken at different moments and all put back. `known-issues/run B23` runs [copies-of-running-nodes.py](../known-issues/scripts/copies-of-running-nodes.py) in that way, and is expected to fail.
+
+**The fix left to try.** Let a vote carry the position at which it is durable, and the write that commits an attempt cite the other shards' positions. After a restart of all, the nodes exchange what their logs cite, and that becomes a floor.
+A vector of each node's syncs on every frame would do the same, but grows with the cluster.

@@ -1,16 +1,23 @@
-# B24. Replaced processes that come back decide differently
+# B24. Replaced processes that came back decided differently
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed, as far as a node can tell.** An independent review found it at faa236d.
 
-**How it shows.** Two machines of a shard are paused together, and their nodes are started elsewhere from copies of their folders. The first two wake, cut off from the
+**How it showed.** Two machines of a shard were paused together, and their nodes were started elsewhere from copies of their folders. The first two woke, cut off from the
 rest. They read an old value after a newer one was acknowledged, and one id got `COMMITTED` there and `DECLINED 0` at the replacements. By a second route, a replaced
-process restarts while its replacement is cut off, another node loses its disk, and a write that the third had missed is lost.
+process restarted while its replacement was cut off, another node lost its disk, and a write that the third had missed was lost.
 
-**Cause.** In the first case the two earlier processes are a trusted majority that has seen neither registration (`Membership`). In the second, the old process, the blank
-node and the laggard are a quorum of all members, and none knows that the old process was fenced. A copied folder looks like a restart.
+**Cause.** A copied folder looked like a restart. So two copies and the third node were a quorum of all members, while the two originals were still a trusted majority. In the second route the old process,
+the blank node and the laggard were such a quorum.
 
-**The test.** `known-issues/run B24` runs [two-replaced-at-once.py](../known-issues/scripts/two-replaced-at-once.py), which is expected to fail. It takes the first route.
-The second is a race, and has no test here.
+**Fix.** Each replica has a *place*: a number that its folder keeps and a copy of its files does not (`Place`), plus its peer address, which a clone of the whole disk does not keep. A log that was last cleared at another place
+counts as a lost one until it has been cleared again, and a majority of lost logs neither elects nor commits. The two replacements therefore wait, and `status` says why. Each registration also records its place, so an
+election counts a process as lost if the log has since registered another for its node.
 
-**The fix left to try.** We see only partial fixes. A folder could record its peer address, and a replica that starts at another could count as blank, so that two such
-wait for `recover`. A node could also store the address at which it last saw each id, and not count an earlier one towards the quorum of all members.
+**Tests.** In `RestoredDisksTest`: `oneCopiedDiskCatchesUpButTwoWaitForAnOperator`, `aLeaderCommitsNothingWithTwoReplacementsWhoseOriginalsMayRun` and `aReplacedProcessThatRestartsCountsAsALostDisk`.
+Also `PlaceTest`, and `RestoreTest.copiesOfMostFoldersServeOnlyOnAnOperatorsWord` on real processes. The script of the second route passes. That of the first no longer gets a write through the replacements.
+
+**Cost.** To restore a backup by copying files, or to give most of a shard's nodes new folders or peer addresses at once, now needs `recover --accept-data-loss`. One node at a time needs nothing. A file system whose inode numbers
+change between mounts would make every restart of all look like that.
+
+**Where no fix is possible.** Two originals that are cut off together are a majority, and must serve. So the replacements can only wait, and an operator who runs `recover` must first make sure that the originals never run again.
+A clone of a disk at the same address, in a network that is split between the two, sees exactly what a restart sees.

@@ -1,15 +1,16 @@
 # B26. Former nodes on old disks that are cut off serve old data
 
-**State: open.** An independent review found it at faa236d.
+**State: fixed for copied files. No fix is possible for disks that go back in place.** An independent review found it at faa236d.
 
-**How it shows.** Three founders are replaced by three nodes that join, and are drained and removed. They then start together on disks from before the joins, cut off from
-the real nodes. They answer with an old value, and confirm a write that the cluster does not have.
+**How it showed.** Three founders are replaced by three nodes that join, and are drained and removed. They then start together on disks from before the joins, cut off from
+the real nodes. They answered with an old value, and confirmed a write that the cluster does not have.
 
-**Cause.** Their disks, their description and the messages that they get are just what they would have after a power cut on the day of the copy. So they serve in both
-cases or in neither. [former-replicas.md](former-replicas.md) has the argument.
+**Cause.** Their disks, their description and the messages that they got were just what they would have after a power cut on the day of the copy.
 
-**The test.** `known-issues/run B26` runs [former-nodes-that-are-cut-off.py](../known-issues/scripts/former-nodes-that-are-cut-off.py), which is expected to fail.
+**The partial fix.** A node now [knows a copied folder](bug-24-replaced-processes.md), and a shard with a majority of them waits for `recover`. `RestoreTest.copiesOfMostFoldersServeOnlyOnAnOperatorsWord` shows it.
+Nodes that do serve in this way [stop as soon as they hear better](bug-04-removed-nodes-return.md).
 
-**The fix left to try.** We see no fix that keeps the unattended restart after a power cut, which must stay. Waiting for an operator's word after each restart of all
-nodes would be sound. Short of that the case can only be narrowed: such nodes must stop as soon as they hear of a newer topology, and a folder whose files were copied,
-which a marker file's inode shows, could wait for that word.
+**Why the rest cannot be fixed.** After a snapshot of a block device, every byte that a node can read is what it would be after that power cut, and so is every message. Only the clock differs, and a power cut may last for any time.
+So the nodes serve in both cases or in neither, and a restart of all nodes on their own disks must stay unattended. [former-replicas.md](former-replicas.md) has more.
+
+**The test.** `known-issues/run B26` runs [former-nodes-that-are-cut-off.py](../known-issues/scripts/former-nodes-that-are-cut-off.py) with disks that go back in place, and is expected to fail.

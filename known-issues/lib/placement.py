@@ -71,9 +71,12 @@ class Nodes(Cluster):
         """The nodes must be stopped."""
         for node in nodes: sh("cp -a %s %s/%s-%d" % (self.data(node), self.root, name, node))
 
-    def restore(self, name, *nodes):
-        self.erase(*nodes)
-        for node in nodes: sh("cp -a %s/%s-%d %s" % (self.root, name, node, self.data(node)))
+    def go_back(self, name, *nodes):
+        """In place, as from a snapshot of the disk: the marker that would show a copy stays as it is."""
+        self.kill(*nodes)
+        for node in nodes:
+            sh("find %s -mindepth 1 -maxdepth 1 ! -name 'place-*' -exec rm -r {} +" % self.data(node))
+            sh("find %s/%s-%d -mindepth 1 -maxdepth 1 ! -name 'place-*' -exec cp -a -t %s {} +" % (self.root, name, node, self.data(node)))
 
     def erase(self, *nodes):
         self.kill(*nodes)

@@ -14,7 +14,7 @@ c.contact = new[0]
 for verb in ("DRAIN", "REMOVE"): need(all(change(3, verb, n)["result"] == "done" for n in old), verb)
 need(c.wait(60, lambda s: s["shards"][0]["state"] == "healthy" and sorted(s["shards"][0]["replicas"]) == new), "three healthy replicas")
 need(insist(3, "SET", "k", "new") == "OK", "the second write")
-c.restore("old", *old); cut(old, new); start_old(); c.answer(*old, limit=30)
+c.go_back("old", *old); cut(old, new); start_old(); c.answer(*old, limit=30)
 read, written = insist(0, "GET", "k", limit=15), insist(0, "SET", "j", 1, limit=1)
 real = insist(3, "MGET", "k", "j")
 need(real[0] == "new", "a read through a real node")

@@ -23,7 +23,7 @@ need(c.wait(60, lambda s: all(n["state"] == "up" for n in s["nodes"]) and s["dir
             and s["shards"][0]["state"] == "healthy" and len(s["shards"][0]["replicas"]) == 3), "three healthy replicas")
 need(insist(new[0], "SET", "k", "new") == "OK", "the second write")
 if mode == "one": c.kill(*old, *new)
-c.restore("old", *old); start_old(); c.answer(*old, limit=30)
+c.go_back("old", *old); start_old(); c.answer(*old, limit=30)
 read, written = insist(0, "GET", "k", limit=15), insist(0, "SET", "j", 1, limit=1)
 say("through node 0: GET k ->", read, "; SET j 1 ->", written)
 if mode == "one":
