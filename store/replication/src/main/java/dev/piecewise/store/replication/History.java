@@ -57,13 +57,13 @@ public record History(List<Origin> origins) {
   }
 
   /**
-   * Up to the last origin that a log shows to be committed: one that it has forgotten, or that a
-   * command follows. A leader proposes only once all earlier entries have committed.
+   * Up to the last origin that a log shows to be committed: one at or below a committed index, or
+   * one that a command follows. A leader proposes only once all earlier entries have committed.
    */
-  History committed(long baseIndex, long lastPosition) {
+  History committed(long committedIndex, long lastPosition) {
     int count = origins.size();
     while (count > 0
-        && indexOf(count - 1) > baseIndex
+        && indexOf(count - 1) > committedIndex
         && origins.get(count - 1).position() >= lastPosition) {
       count--;
     }

@@ -404,6 +404,7 @@ public final class Replica implements Machine<Object> {
   /** After every input: tells the client what has changed, and lets go of what is not needed. */
   private void settle(Context context) {
     client.budget().refresh(context);
+    log.noteCommittedOrigin(context.disk());
     if (restart != null && restart.advance(context)) {
       restart = null;
       election.poll(context);

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class StoredLog {
   private static final Bytes FLOOR = Bytes.of("floor");
   private static final Bytes REFILLING = Bytes.of("refilling");
   private static final Bytes PLACE = Bytes.of("place");
+  private static final Bytes COMMITTED_ORIGIN = Bytes.of("origin");
 
   /** The place of a replica whose disk is never copied. */
   static final long ANYWHERE = 0;
@@ -62,6 +64,9 @@ final class StoredLog {
    */
   private boolean copied;
 
+  /** The index of the last origin that was noted as committed, or 0. */
+  private long committedOrigin;
+
   private boolean refillEnding;
   private long last;
   private long durable;
@@ -86,6 +91,7 @@ final class StoredLog {
     if (!copied && place != ANYWHERE) {
       disk.put(PLACE, place);
     }
+    committedOrigin = disk.get(COMMITTED_ORIGIN) instanceof Long index ? index : 0;
     durable = last;
     commit = base.index();
   }
@@ -183,6 +189,7 @@ final class StoredLog {
             EntrySizes.erasure(),
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
+            new Disk.Delete(COMMITTED_ORIGIN),
             new Disk.Delete(ForcedRestart.TARGET),
             abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
   }
@@ -214,7 +221,20 @@ final class StoredLog {
   }
 
   History committedHistory() {
-    return history().committed(base.index(), positionAt(last));
+    return history().committed(Math.max(base.index(), committedOrigin), positionAt(last));
+  }
+
+  /**
+   * A log that only serves reads after a restart has no command to show that its origin committed.
+   * The note is durable with the disk's next sync.
+   */
+  void noteCommittedOrigin(Disk disk) {
+    List<Origin> origins = history().origins();
+    long index = origins.size() > 1 ? origins.getLast().index() : 0;
+    if (committedOrigin < index && index <= commit) {
+      committedOrigin = index;
+      disk.put(COMMITTED_ORIGIN, index);
+    }
   }
 
   EntrySizes sizes() {

@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group is put back to Monday's disks and works on. Then disks of Tuesday turn up, or copies. */
@@ -45,6 +46,12 @@ class RestoredDisksTest {
 
   /** Returns Tuesday's disks. With no restart on Tuesday, Monday's were taken while all ran. */
   private List<Backup> goBackToMonday(int restartsOnTuesday) {
+    List<Backup> tuesday = goBackToMondayAndIdle(restartsOnTuesday);
+    write(WEDNESDAY, 2);
+    return tuesday;
+  }
+
+  private List<Backup> goBackToMondayAndIdle(int restartsOnTuesday) {
     write(MONDAY, 1);
     List<Backup> monday = backUp();
     for (int restart = 0; restart < restartsOnTuesday; restart++) {
@@ -56,7 +63,6 @@ class RestoredDisksTest {
     group.clockMillis++;
     ALL.forEach(id -> group.node(id).restore(monday.get(id)));
     group.restartAll();
-    write(WEDNESDAY, 2);
     return tuesday;
   }
 
@@ -74,6 +80,17 @@ class RestoredDisksTest {
   void itIsOutvotedAfterARestartOfAll(int restartsOnTuesday) {
     group.node(0).restore(goBackToMonday(restartsOnTuesday).getFirst());
     group.restartAll();
+    assertAllHoldWednesday();
+  }
+
+  /** Clients may have read Monday's values, and other shards may have gone on from them. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "3,false", "0,true", "1,true", "3,true"})
+  void itLosesThoughNothingWasWrittenSinceTheRestore(int restartsOnTuesday, boolean allRestart) {
+    group.node(0).restore(goBackToMondayAndIdle(restartsOnTuesday).getFirst());
+    (allRestart ? ALL : List.of(0)).forEach(id -> group.node(id).boot());
+    group.run();
+    write(WEDNESDAY, 2);
     assertAllHoldWednesday();
   }
 
