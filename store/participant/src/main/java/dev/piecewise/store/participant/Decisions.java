@@ -34,6 +34,9 @@ final class Decisions {
   /** Each may have a thousand keys, and a list of them has to fit one message. */
   private static final int ORPHANS_LISTED = 8;
 
+  /** After so many questions in vain, the link to a fellow's leader may be cut. */
+  private static final int DIRECT_ASKINGS = 3;
+
   private final Desk desk;
   private final Settings.Patience patience;
   private final SortedMap<Attempt, Holder> holders = new TreeMap<>();
@@ -58,6 +61,7 @@ final class Decisions {
     int gap;
 
     int patrolsLeft;
+    int directAskingsLeft = DIRECT_ASKINGS;
 
     /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
     boolean orphaned;
@@ -293,6 +297,8 @@ final class Decisions {
     boolean leaderOnly = holder.gap == 0 && holder.ticket.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.patrolsLeft = holder.gap;
+    boolean relayed = holder.directAskingsLeft == 0;
+    holder.directAskingsLeft -= relayed ? 0 : 1;
     if (!desk.admission.hasRoomToResolve()) {
       return;
     }
@@ -304,6 +310,13 @@ final class Decisions {
         ShardMap.Owner fellow = desk.estate.map().ownerOf(slot);
         for (int node : leaderOnly ? fellow.nodes().subList(0, 1) : fellow.nodes()) {
           desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);
+        }
+        if (relayed) {
+          Relay.ask(
+              desk,
+              fellow,
+              asker -> new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, asker),
+              context);
         }
       }
     }

@@ -40,6 +40,7 @@ public final class Participant implements Machine<Object> {
           Reconciliation.SHARD,
           Handover.PEER,
           ClockPoll.REPLICA,
+          Relay.REPLICA,
           Table.CLIENT);
 
   /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
@@ -146,6 +147,11 @@ public final class Participant implements Machine<Object> {
       context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis()));
       return;
     }
+    if (message instanceof Relay.Question question) {
+      context.mark("asked in a leader's place");
+      question.put(context);
+      return;
+    }
     if (learnsFrom(message, context)) {
       return;
     }
@@ -156,6 +162,7 @@ public final class Participant implements Machine<Object> {
     if (reign == null) {
       client.ifPresent(it -> advise(it, context));
       adviseFellow(message, context);
+      passAnswerOn(message, context);
     } else if (reign.isReadyFor(message)) {
       serve(message, context);
     } else if (early.size() < settings.limits().requests()) {
@@ -234,6 +241,7 @@ public final class Participant implements Machine<Object> {
       case Reconciliation.Order order -> reign.take(order, context);
       case Handover.Message fromKin -> reign.take(fromKin, context);
       case ClockPoll.Reading reading -> reign.take(reading, context);
+      case Relay.Answer(var answer) -> reign.take(answer, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }
   }
@@ -261,6 +269,12 @@ public final class Participant implements Machine<Object> {
   private void adviseFellow(Object message, Context context) {
     if (message instanceof Fellow.Resolve resolve) {
       relocation().ifPresent(owner -> context.send(resolve.asker(), new Fellow.Relocated(owner)));
+    }
+  }
+
+  private void passAnswerOn(Object message, Context context) {
+    if (message instanceof Fellow.Message it && Relay.isAnswer(it) && leader != Shard.NO_LEADER) {
+      context.send(Relay.at(leader, shard), new Relay.Answer(it));
     }
   }
 

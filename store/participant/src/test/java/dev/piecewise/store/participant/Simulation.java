@@ -1,4 +1,6 @@
 package dev.piecewise.store.participant;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -13,7 +15,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /**
- * Runs machines in virtual time, without faults and on infinitely fast processors. The checker says
+ * Runs machines in virtual time, on infinitely fast processors. The checker says
  * what can happen; this says how long queues get when links and commits take what they usually do.
  */
 final class Simulation {
@@ -44,6 +46,9 @@ final class Simulation {
 
   /** How much of it they hold. */
   long heldBytes;
+
+  /** The pairs of nodes between which every message is lost. */
+  final Set<Set<Integer>> cutLinks = new HashSet<>();
 
   Simulation(Pace pace) {
     this.pace = pace;
@@ -107,6 +112,9 @@ final class Simulation {
       boolean local = to.node() == address.node();
       sent.merge(message.getClass(), 1L, Long::sum);
       remoteMessages += local ? 0 : 1;
+      if (!local && !cutLinks.isEmpty() && cutLinks.contains(Set.of(to.node(), address.node()))) {
+        return;
+      }
       if (to.node() < FIRST_FOLLOWER) {
         after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
       } else if (message instanceof ClockPoll.Request(var leader)) {

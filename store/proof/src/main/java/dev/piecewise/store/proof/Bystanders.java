@@ -1,4 +1,5 @@
 package dev.piecewise.store.proof;
+import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.log.Log;
@@ -63,6 +64,7 @@ final class Bystanders {
             Resharding.SHARD,
             Handover.PEER,
             ClockPoll.REPLICA,
+            Relay.REPLICA,
             Table.CLIENT);
   }
 }

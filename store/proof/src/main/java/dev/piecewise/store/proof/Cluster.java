@@ -1,4 +1,5 @@
 package dev.piecewise.store.proof;
+import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
@@ -103,6 +104,7 @@ enum Cluster {
             Resharding.SHARD,
             Handover.PEER,
             ClockPoll.REPLICA,
+            Relay.REPLICA,
             Store.MAP_READER);
   }
 

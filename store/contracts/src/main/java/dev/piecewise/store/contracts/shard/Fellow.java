@@ -6,7 +6,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 
 /**
  * What shards say to each other, to finish stalled attempts and to forget finished ones. Questions
- * go to every replica of the other shard, and only its leader answers.
+ * go to every replica of the other shard, and only its leader answers. Any replica may ask.
  */
 public final class Fellow {
   public static final Interface<Message> SHARD = Interface.of("fellow shard", Message.class);

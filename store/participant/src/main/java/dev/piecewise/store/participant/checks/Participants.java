@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant.checks;
+import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Interface;
@@ -119,7 +120,7 @@ public final class Participants {
     for (ShardMap.Owner child : recipe.descendants()) {
       lineage = lineage.and(onTable(map, child, settings, Contents.EMPTY));
     }
-    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER, ClockPoll.REPLICA);
+    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER, ClockPoll.REPLICA, Relay.REPLICA);
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */
