@@ -23,6 +23,9 @@ final class Attempts {
 
   private long votedAtSeconds;
 
+  /** How far the ages that other coordinators give out have been seen to run ahead of this clock. */
+  private long lagMillis;
+
   /** The name for the next attempt. It stays free until it is {@link #used}. */
   Attempt next(Context context) {
     namedAtSeconds = context.clockMillis() / 1000;
@@ -37,7 +40,15 @@ final class Attempts {
   }
 
   Age age(Context context) {
-    return new Age(context.clockMillis(), (lastNumber << Integer.SIZE) | address(context));
+    return new Age(context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));
+  }
+
+  /**
+   * Makes ages follow the fastest clock. A mere floor would not do: all that began before this
+   * clock reached it would be born together, and a new one could pass the others.
+   */
+  void heardOfBirth(long millis, Context context) {
+    lagMillis = Math.max(lagMillis, millis - context.clockMillis());
   }
 
   /** Lets a coordinator whose clock is behind go on working. */

@@ -105,6 +105,7 @@ public final class Coordinator implements Machine<Object> {
       case Shard.Keys keys -> jobs.hear(keys.attempt(), reply, context);
       case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);
       case Shard.Sealed(long below) -> attempts.sealed(below);
+      case Shard.LatestBirth(long millis) -> attempts.heardOfBirth(millis, context);
       case Shard.Overloaded(int shard) -> routes.pause(shard);
       case Shard.Rerouted(ShardMap.Range route) -> adopt(routes.map().with(route), context);
       case Shard.Relocated(ShardMap.Owner owner) -> adopt(routes.map().with(owner), context);

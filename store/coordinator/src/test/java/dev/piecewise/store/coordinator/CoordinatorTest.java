@@ -45,6 +45,17 @@ class CoordinatorTest {
   }
 
   @Test
+  void agesFollowTheFastestClockThatAShardHasSeen() {
+    rig.tell(new Shard.LatestBirth(3_600_000));
+    rig.tell(new Shard.LatestBirth(2_000));
+    rig.pass(7);
+    rig.ask(TRANSFER);
+    assertThat(rig.sent(Shard.Prepare.class))
+        .extracting(prepare -> prepare.age().bornMillis())
+        .containsExactly(3_600_007L, 3_600_007L);
+  }
+
+  @Test
   void aSilentLeaderIsReplacedAsSoonAsAnotherClaimsToLead() {
     rig.ask(TRANSFER);
     vote(1, YES);

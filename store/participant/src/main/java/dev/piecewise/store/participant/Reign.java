@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.store.contracts.shard.Age;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
@@ -46,6 +47,7 @@ final class Reign {
   private int recoveriesLeft;
   private boolean batchesDue;
   private boolean patrolDue;
+  private long latestBirthMillis = Long.MIN_VALUE;
 
   Reign(Desk desk, Settings settings) {
     this.desk = desk;
@@ -125,7 +127,10 @@ final class Reign {
 
   void take(Shard.Request request, Context context) {
     switch (request) {
-      case Shard.Prepare prepare -> admit(Ticket.of(prepare), context);
+      case Shard.Prepare prepare -> {
+        compareBirth(prepare, context);
+        admit(Ticket.of(prepare), context);
+      }
       case Shard.Read read -> admit(Ticket.of(read), context);
       case Shard.Expire expire -> {
         if (desk.keyspace.judge().hasExpired(expire.untilMillis())) {
@@ -295,6 +300,17 @@ final class Reign {
   void end(Context context) {
     List.of(Reminder.values()).forEach(context::cancel);
     decisions.watch(Set.of(), context);
+  }
+
+  /** Newcomers from a clock that lags would pass the waiters from any other, without end. */
+  private void compareBirth(Shard.Prepare prepare, Context context) {
+    if (prepare.slots().size() > 1) {
+      long born = prepare.age().bornMillis();
+      latestBirthMillis = Math.max(latestBirthMillis, born);
+      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS) {
+        context.send(prepare.client(), new Shard.LatestBirth(latestBirthMillis));
+      }
+    }
   }
 
   private void admit(Ticket ticket, Context context) {

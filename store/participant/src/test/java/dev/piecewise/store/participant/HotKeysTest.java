@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +74,19 @@ class HotKeysTest {
     ledger.offer(20, ledger.onHottest(key -> new Op.Increment(key, 1)));
     ledger.store.simulation.runFor(Duration.ofSeconds(2));
     assertThat(ledger.waitMillis(1)).isLessThan(50);
+  }
+
+  @Test
+  void addsFromAClockThatLagsDoNotStarveASnapshot() {
+    SimulatedStore store = ledger.store;
+    ledger.offer(3_000, ledger.onHottest(key -> new Op.Add(key, 1)));
+    store.simulation.runFor(Duration.ofMillis(100));
+    var reads = new ArrayList<Op>(List.of(new Op.Get(Ledger.account(0))));
+    ledger.pairOnTwoShards().forEach(key -> reads.add(new Op.Get(key)));
+    var votes = new ArrayList<Vote>();
+    store.transact(store.cut(Optional.empty(), reads), 3_600_000, votes::addAll);
+    store.simulation.runFor(Duration.ofMillis(100));
+    assertThat(votes).isNotEmpty().allMatch(Vote.Yes.class::isInstance);
   }
 
   private void run(int snapshotsPerSecond) {

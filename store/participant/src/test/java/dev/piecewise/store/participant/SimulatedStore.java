@@ -51,6 +51,7 @@ final class SimulatedStore implements Machine<Object> {
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
   private long attempts;
+  private long lagMillis;
 
   /** One attempt or read; a read has no age. */
   private record Try(
@@ -110,7 +111,12 @@ final class SimulatedStore implements Machine<Object> {
 
   /** Retries conflicts under the same age, and gives the votes of the last attempt. */
   void transact(List<Part> parts, Consumer<List<Vote>> answer) {
-    prepare(new Try(parts, new Age(context().clockMillis(), attempts), timed(answer)));
+    transact(parts, context().clockMillis() + lagMillis, answer);
+  }
+
+  /** The same for a coordinator with another clock. */
+  void transact(List<Part> parts, long bornMillis, Consumer<List<Vote>> answer) {
+    prepare(new Try(parts, new Age(bornMillis, attempts), timed(answer)));
   }
 
   void read(Part part, Consumer<List<Vote>> answer) {
@@ -153,6 +159,8 @@ final class SimulatedStore implements Machine<Object> {
     switch (reply) {
       case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
+      case Shard.LatestBirth(long millis) ->
+          lagMillis = Math.max(lagMillis, millis - context.clockMillis());
       case Resharding.Report report -> {
         reports.add(report);
         splitMicros = simulation.nowMicros() - splitAtMicros;

@@ -4,9 +4,14 @@ package dev.piecewise.store.contracts.shard;
  * A transaction's place in the queues, which all its attempts share: the older goes first. Only
  * speed and fairness rest on it, so clocks may be wrong and ages may be equal.
  *
+ * @param bornMillis the coordinator's clock, set forward by each {@link Shard.LatestBirth} that was
+ *     ahead of it
  * @param tieBreak best if it differs between transactions that begin in the same millisecond
  */
 public record Age(long bornMillis, long tieBreak) implements Comparable<Age> {
+  /** Births that differ by no more than this are not worth a {@link Shard.LatestBirth}. */
+  public static final long TOLERANCE_MILLIS = 100;
+
   /** The older is the lesser. */
   @Override
   public int compareTo(Age other) {

@@ -146,4 +146,10 @@ public final class Shard {
 
   /** The shard refuses attempts stamped below this. Sent along with each answer to one of those. */
   public record Sealed(long below) implements Hint {}
+
+  /**
+   * The shard has seen a transaction that was born at this time, well after one that the
+   * coordinator has sent since. Transactions that begin from now on should be younger.
+   */
+  public record LatestBirth(long millis) implements Hint {}
 }

@@ -190,6 +190,8 @@ final class ShardGuide implements Guide<ShardModel> {
       case Shard.Keys page -> explainPage(page, shardOf(sent.machine()), lineage);
       case Shard.Counted(Attempt count, var slots, long keys) ->
           lineage.take(Move.of("answer " + count + " for " + slots, count).choosing(keys));
+      case Shard.LatestBirth(long millis) ->
+          lineage.take(Move.of("tell " + to + " of a birth", to).choosing(millis));
       case Shard.Hint hint -> lineage.take(Move.of("mislead " + to, to).choosing(hint));
       case Fellow.Resolve resolve -> explainResolve(sent, resolve, lineage);
       case Fellow.Seal(long below, int slot, var asker) ->

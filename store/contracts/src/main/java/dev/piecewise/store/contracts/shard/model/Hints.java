@@ -1,4 +1,7 @@
 package dev.piecewise.store.contracts.shard.model;
+import dev.piecewise.store.contracts.shard.Age;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Ref;
@@ -23,6 +26,15 @@ final class Hints {
   /** The same for fellow shards. */
   private final SortedMap<Ref<Fellow.Message>, List<Fellow.Message>> fellows =
       new TreeMap<>(Ballot.ByName.INSTANCE);
+
+  /** When the transactions were born that have asked for votes across shards. */
+  private final NavigableSet<Long> births = new TreeSet<>();
+
+  void saw(Shard.Prepare prepare) {
+    if (prepare.slots().size() > 1) {
+      births.add(prepare.age().bornMillis());
+    }
+  }
 
   void meet(Ref<?> asker) {
     if (asker.face().equals(Fellow.SHARD)) {
@@ -50,6 +62,11 @@ final class Hints {
       offerOwed(actions, lineage, client, clients.get(client));
       actions.mishap(
           "mislead " + client, it -> it.send(client, it.choose(any(lineage, watermarks))));
+      if (!births.isEmpty() && births.last() - births.first() > Age.TOLERANCE_MILLIS) {
+        actions.mishap(
+            "tell " + client + " of a birth",
+            it -> it.send(client, new Shard.LatestBirth(it.choose(List.copyOf(births.reversed())))));
+      }
     }
     for (Ref<Fellow.Message> fellow : actions.among(Ref.class, fellows.keySet())) {
       offerOwed(actions, lineage, fellow, fellows.get(fellow));

@@ -182,6 +182,7 @@ public final class ShardModel implements SharedModel<Object> {
     switch (request) {
       case Shard.Prepare prepare -> {
         Require.ofSender(prepare.slots().contains(prepare.part().slot()), "all parts are named");
+        hints.saw(prepare);
         Ballot ballot = ask(member, prepare.attempt(), prepare.part().slot(), prepare.client());
         if (serves(member, prepare.part().slots(), prepare.client())) {
           Require.ofSender(ballot.agreesWith(prepare), "an attempt asks one thing of a shard");
