@@ -1,4 +1,6 @@
 package dev.piecewise.store.participant;
+import java.util.function.Predicate;
+import java.util.Iterator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -25,11 +27,15 @@ final class Bodies {
   /** A fetch takes on tasks until they examine this share of the shard's memory. */
   private static final int FETCHES_IN_MEMORY = 64;
 
+  /** A ticket may queue here for so many times as long as it may for its keys. */
+  private static final int PATIENCE_FACTOR = 4;
+
   private final long reign;
   private final Workspace workspace;
   private final Outbox outbox;
   private final Locks locks;
   private final long memoryBytes;
+  private final int patrolsAllowed;
 
   /** No longer than {@link Admission} lets it be. */
   private final Deque<Task> queue = new ArrayDeque<>();
@@ -43,12 +49,13 @@ final class Bodies {
   /** The size of those bodies. */
   private long awaitedBytes;
 
-  Bodies(long reign, Workspace workspace, Outbox outbox, Locks locks, Settings.Limits limits) {
+  Bodies(long reign, Workspace workspace, Outbox outbox, Locks locks, Settings settings) {
     this.reign = reign;
     this.workspace = workspace;
     this.outbox = outbox;
     this.locks = locks;
-    memoryBytes = limits.requestBytes();
+    memoryBytes = settings.limits().requestBytes();
+    patrolsAllowed = PATIENCE_FACTOR * settings.patience().beforeRefusing();
   }
 
   /** Returns whether a task belongs in this lane. If so, it comes back from {@link #fetched}. */
@@ -60,8 +67,31 @@ final class Bodies {
     return awaitedBytes;
   }
 
-  /** Begins the next fetch. The table is asked only once the results of the last have left. */
-  void advance(Context context) {
+  boolean hasQueue() {
+    return !queue.isEmpty();
+  }
+
+  /**
+   * Takes out the tickets that have queued for too long. A coordinator gives a read up without a
+   * word, so a longer queue would be served for nobody, and keep out the work that is wanted.
+   */
+  List<Ticket> patrol() {
+    var overdue = new ArrayList<Ticket>();
+    for (Iterator<Task> tasks = queue.iterator(); tasks.hasNext(); ) {
+      if (tasks.next() instanceof Ticket ticket && ++ticket.patrolsInLane >= patrolsAllowed) {
+        tasks.remove();
+        overdue.add(ticket);
+      }
+    }
+    return overdue;
+  }
+
+  /**
+   * Begins the next fetch. The table is asked only once the results of the last have left.
+   *
+   * @param isWanted false for a ticket that has been called off, or answered through a copy
+   */
+  void advance(Predicate<Ticket> isWanted, Context context) {
     if (queue.isEmpty() || !fetching.isEmpty()) {
       return;
     }
@@ -72,6 +102,9 @@ final class Bodies {
     for (long bytes = 0; !queue.isEmpty() && bytes < memoryBytes / FETCHES_IN_MEMORY; ) {
       Task task = queue.removeFirst();
       fetching.add(task);
+      if (task instanceof Ticket ticket && !isWanted.test(ticket)) {
+        continue;
+      }
       var missing = new ArrayList<Bytes>();
       long missingBytes = 0;
       for (Bytes row : largeRowsOf(task)) {

@@ -27,6 +27,6 @@ final class Desk {
     locks = new Locks(workspace, settings);
     telling = new Telling(outbox, locks);
     admission = new Admission(workspace, outbox, settings.limits());
-    bodies = new Bodies(reign, workspace, outbox, locks, settings.limits());
+    bodies = new Bodies(reign, workspace, outbox, locks, settings);
   }
 }

@@ -514,7 +514,7 @@ final class Reign {
       voting.advance(context);
     }
     surveys.advance(context);
-    desk.bodies.advance(context);
+    desk.bodies.advance(voting::mayNeedVote, context);
     context.nowHolds(Participant.MEMORY, desk.admission.heldBytes() + desk.bodies.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
@@ -534,6 +534,7 @@ final class Reign {
         && (unhurriedChanges
             || stall.isBeingTimed()
             || voting.waiters() > 0
+            || desk.bodies.hasQueue()
             || !decisions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(Reminder.PATROL, patrolPeriod);

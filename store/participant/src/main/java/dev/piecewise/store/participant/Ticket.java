@@ -50,6 +50,9 @@ final class Ticket implements Task {
   /** How many patrols have found it waiting; for a holder, those since its vote was told. */
   int patrols;
 
+  /** How many patrols have found it queueing for {@link Bodies}. */
+  int patrolsInLane;
+
   /** Whether it has been found holding keys that an older ticket needs. */
   boolean wounded;
 

@@ -146,6 +146,16 @@ final class Voting {
         refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
       }
     }
+    for (Ticket ticket : bodies.patrol()) {
+      if (!expected.remove(ticket.attempt) || waiting.containsKey(ticket.attempt)) {
+        admission.finish(ticket);
+      } else if (isStray(ticket)) {
+        turnAway(ticket, context);
+      } else {
+        context.mark("queued too long for large values");
+        refuse(ticket, Vote.Refused.BUSY, context);
+      }
+    }
   }
 
   private boolean isStray(Ticket ticket) {

@@ -1,4 +1,8 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.machine.Context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +83,34 @@ class LargeValuesTest {
     store.simulation.runFor(Duration.ofSeconds(1));
     assertThat(answers.stream().filter(Vote.Yes.class::isInstance).count()).isEqualTo(600);
     assertThat(table.mostBytesInAnswer).isLessThan(9 * MEBIBYTE);
+  }
+
+  @Test
+  void aBacklogOfLargeReadsIsRefusedWithinSecondsAndKeepsNobodyOut() {
+    var answers = new ArrayList<Vote>();
+    for (int count = 0; count < 6_000; count++) {
+      store.read(onEach(KEYS.subList(count % 600, count % 600 + 8), Op.Get::new), answers::addAll);
+    }
+    store.simulation.runFor(Duration.ofMillis(2_100));
+    assertThat(answers.size()).isEqualTo(6_000);
+    assertThat(store.run(new Op.Get(KEYS.getFirst())).showsValues()).isTrue();
+  }
+
+  @Test
+  void nothingIsFetchedForAnAttemptThatWasCalledOff() {
+    Context coordinator = store.simulation.contextOf(SimulatedStore.SELF);
+    for (int number = 0; number < 100; number++) {
+      var attempt = new Attempt(1_000, 1, number);
+      Part part = Part.of(new Op.Get(KEYS.get(number)));
+      List<Integer> slots = List.of(part.slot(), (part.slot() + 1) % Slots.COUNT);
+      coordinator.send(
+          Shard.at(0, 0),
+          new Shard.Prepare(attempt, new Age(0, 0), slots, part, SimulatedStore.SELF));
+      store.simulation.after(
+          1_000, () -> coordinator.send(Shard.at(0, 0), new Shard.Decide(attempt, false)));
+    }
+    store.simulation.runFor(Duration.ofMillis(100));
+    assertThat(table.bytesRead).isLessThan(30 * MEBIBYTE);
   }
 
   @Test

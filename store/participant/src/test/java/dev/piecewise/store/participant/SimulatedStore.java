@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** Real participants on steady tables, with the least coordinator that can drive them. */
 final class SimulatedStore implements Machine<Object> {
-  private static final Ref<Shard.Reply> SELF = Shard.CLIENT.at(1_000);
+  static final Ref<Shard.Reply> SELF = Shard.CLIENT.at(1_000);
 
   final Simulation simulation;
   final List<SteadyTable> tables = new ArrayList<>();
