@@ -23,7 +23,9 @@ final class Attempts {
 
   private long votedAtSeconds;
 
-  /** How far the ages that other coordinators give out have been seen to run ahead of this clock. */
+  /**
+   * How far the ages that other coordinators give out have been seen to run ahead of this clock.
+   */
   private long lagMillis;
 
   /** The name for the next attempt. It stays free until it is {@link #used}. */
@@ -40,7 +42,8 @@ final class Attempts {
   }
 
   Age age(Context context) {
-    return new Age(context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));
+    return new Age(
+        context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));
   }
 
   /**

@@ -7,20 +7,28 @@ import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Counts generations, and sweeps away the ids and deleted keys that have been kept long enough.
  *
- * <p>A generation is measured by a timer that each leader starts afresh. So neither a jump of the
- * clock nor a change of leader can make one short.
+ * <p>A generation is measured by a {@link SteppedTimer}. So neither a jump of the clock nor a
+ * change of leader can make one short. The next leader goes on with the generation, and with the
+ * sweep.
  */
 final class Aging {
   private final Desk desk;
   private final ClockQuorum clocks;
   private final Settings.Retention retention;
   private final int pageRows;
+  private final SteppedTimer timer;
+  private final boolean logsProgress;
+
+  /** Where a sweep that is due begins. */
+  private Bytes sweepStart = RowKeys.EXPIRING_FROM;
 
   /** Where the sweep goes on, or null between sweeps. */
   private Bytes sweepFrom;
@@ -28,35 +36,68 @@ final class Aging {
   private boolean sweepDue;
   private boolean timerSet;
 
-  Aging(Desk desk, ClockQuorum clocks, Settings.Retention retention, int pageRows) {
+  Aging(Desk desk, ClockQuorum clocks, Settings settings) {
     this.desk = desk;
     this.clocks = clocks;
-    this.retention = retention;
-    this.pageRows = pageRows;
+    retention = settings.retention().orElseThrow();
+    pageRows = settings.limits().pageRows();
+    Duration generation = retention.time().dividedBy(retention.generations());
+    timer = new SteppedTimer(Reminder.GROW_OLDER, generation, Duration.ZERO, settings.upkeep());
+    logsProgress = settings.upkeep().isPresent();
+  }
+
+  /** The rows of a torn table may be of different generations. */
+  void recover(Stored.AgingProgress progress) {
+    if (progress.generation() == desk.keyspace.judge().generation()) {
+      timer.recover(progress.elapsedMillis());
+    }
+    sweepDue = progress.sweepFrom().isPresent();
+    sweepStart = progress.sweepFrom().orElse(RowKeys.EXPIRING_FROM);
   }
 
   void keepTime(Context context) {
     if (!timerSet) {
       timerSet = true;
-      context.setTimer(Reminder.GROW_OLDER, retention.time().dividedBy(retention.generations()));
+      timer.beginStep(context);
     }
   }
 
-  void growOlder(Context context) {
-    desk.keyspace.growOlder();
+  /** Returns whether a new generation has begun. */
+  boolean stepEnded(Context context) {
     timerSet = false;
-    if (sweepFrom == null && desk.keyspace.judge().mayForget(0)) {
-      sweepDue = true;
+    boolean older = timer.endStep();
+    if (older) {
+      desk.keyspace.growOlder();
+      sweepDue |= sweepFrom == null && desk.keyspace.judge().mayForget(0);
+    }
+    if (sweepDue) {
       clocks.poll(context);
       sweepIfDue(context);
     }
+    logProgress();
+    return older;
   }
 
-  /** A sweep begins once most clocks are known. If their answers are lost, the next one does. */
+  private void logProgress() {
+    if (!logsProgress) {
+      return;
+    }
+    Optional<Bytes> sweep = Optional.ofNullable(sweepDue ? sweepStart : sweepFrom);
+    if (timer.elapsedMillis() == 0 && sweep.isEmpty()) {
+      desk.outbox.delete(RowKeys.AGING);
+    } else {
+      long generation = desk.keyspace.judge().generation();
+      desk.outbox.put(
+          RowKeys.AGING, new Stored.AgingProgress(generation, timer.elapsedMillis(), sweep));
+    }
+  }
+
+  /** A sweep begins once most clocks are known. If they are lost, the next step asks again. */
   void sweepIfDue(Context context) {
     if (sweepDue && clocks.hasMajority()) {
       sweepDue = false;
-      sweepFrom = RowKeys.EXPIRING_FROM;
+      sweepFrom = sweepStart;
+      sweepStart = RowKeys.EXPIRING_FROM;
       askForPage(context);
     }
   }
@@ -83,6 +124,8 @@ final class Aging {
       // A sweep that finds mostly garbage has fallen behind, and hurries.
       boolean behind = 2 * old.size() > page.size();
       context.setTimer(Reminder.SWEEP, retention.pause().dividedBy(behind ? 16 : 1));
+    } else {
+      logProgress();
     }
     return new Task.Expiry(List.copyOf(old));
   }

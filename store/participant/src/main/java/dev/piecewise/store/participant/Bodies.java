@@ -1,6 +1,4 @@
 package dev.piecewise.store.participant;
-import java.util.function.Predicate;
-import java.util.Iterator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -13,10 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The slow lane, for work that examines large values. A few bytes of request can load, write or

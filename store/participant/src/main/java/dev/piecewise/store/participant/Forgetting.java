@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
@@ -22,23 +23,37 @@ import java.time.Duration;
 final class Forgetting {
   private final Desk desk;
   private final Decisions decisions;
-  private final Duration period;
+  private final SteppedTimer timer;
+  private final Optional<Settings.Upkeep> upkeep;
   private final SlotMarks settledBelow = new SlotMarks();
   private Stored.Watermarks marks = new Stored.Watermarks(0, 0, 0);
 
-  /** What will be sealed when the timer fires, or 0 while it is not set. */
+  /** What will be sealed when the period ends, or 0 while none has begun. */
   private long nextSeal;
 
   private long lastSeal;
+  private boolean timerSet;
 
-  Forgetting(Desk desk, Decisions decisions, Duration period) {
+  /** Whether an earlier leader has asked about the last seal, and taken the answers with it. */
+  private boolean answersLost;
+
+  Forgetting(Desk desk, Decisions decisions, Settings settings) {
     this.desk = desk;
     this.decisions = decisions;
-    this.period = period;
+    upkeep = settings.upkeep();
+    Duration period = settings.forgettingPeriod();
+    timer = new SteppedTimer(Reminder.FORGET_VOTES, period, period.dividedBy(4), upkeep);
   }
 
   void recover(Stored.Watermarks stored) {
     marks = stored;
+  }
+
+  void recover(Stored.ForgettingProgress progress) {
+    timer.recover(progress.elapsedMillis());
+    nextSeal = progress.nextSeal();
+    lastSeal = progress.lastSeal();
+    answersLost = lastSeal > marks.forgottenBelow();
   }
 
   long sealedBelow() {
@@ -73,7 +88,31 @@ final class Forgetting {
   void keepTime(Context context) {
     if (nextSeal == 0 && marks.forgottenBelow() < marks.votedBelow()) {
       nextSeal = marks.votedBelow();
-      context.setTimer(Reminder.FORGET_VOTES, period, period.plus(period.dividedBy(4)));
+    }
+    if (nextSeal != 0 && !timerSet) {
+      timerSet = true;
+      timer.beginStep(context);
+    }
+    if (answersLost) {
+      answersLost = false;
+      askToSeal(desk.estate.slots(), context);
+    }
+  }
+
+  void stepEnded(Context context) {
+    timerSet = false;
+    if (timer.endStep()) {
+      periodEnded(context);
+    }
+    if (upkeep.isEmpty()) {
+      return;
+    }
+    if (nextSeal == 0 && marks.forgottenBelow() >= marks.votedBelow()) {
+      desk.outbox.delete(RowKeys.FORGETTING);
+    } else {
+      desk.outbox.put(
+          RowKeys.FORGETTING,
+          new Stored.ForgettingProgress(timer.elapsedMillis(), nextSeal, lastSeal));
     }
   }
 
@@ -102,7 +141,7 @@ final class Forgetting {
     settledBelow.raise(settled.slots(), settled.below());
   }
 
-  void periodEnded(Context context) {
+  private void periodEnded(Context context) {
     Span owned = desk.estate.slots();
     // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
     long allSettledBelow = Math.min(lastSeal, settledBelow.leastOutside(owned));

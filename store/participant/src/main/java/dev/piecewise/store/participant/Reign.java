@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
-import dev.piecewise.store.contracts.shard.Age;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Reconciliation;
@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class Reign {
   private final Frontier frontier = new Frontier();
   private final Stall stall;
   private final Duration patrolPeriod;
+  private final List<Bytes> summary = new ArrayList<>(RowKeys.SUMMARY);
 
   /** Empty if ids are kept for ever. */
   private final Optional<Aging> aging;
@@ -53,18 +55,19 @@ final class Reign {
     this.desk = desk;
     int pageRows = settings.limits().pageRows();
     decisions = new Decisions(desk, settings.patience());
-    forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
+    forgetting = new Forgetting(desk, decisions, settings);
     voting = new Voting(desk, decisions, forgetting, settings);
     surveys = new Surveys(desk, decisions, pageRows);
     splitting = new Splitting(desk, voting, decisions, settings.copying());
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
-    aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
+    aging = settings.retention().map(_ -> new Aging(desk, clocks, settings));
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
     stall = new Stall(desk.outbox, settings.patience());
     patrolPeriod = settings.patience().patrol();
+    settings.upkeep().ifPresent(_ -> summary.addAll(RowKeys.UPKEEP));
   }
 
   void begin(Context context) {
@@ -283,7 +286,7 @@ final class Reign {
     switch (reminder) {
       case SEND_BATCHES -> sendBatches(context);
       case PATROL -> patrol(context);
-      case FORGET_VOTES -> forgetting.periodEnded(context);
+      case FORGET_VOTES -> forgetting.stepEnded(context);
       case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitting.askForPage(context);
@@ -422,7 +425,7 @@ final class Reign {
 
   private List<Table.Request> firstQueries() {
     return List.of(
-        new Table.Read(desk.reign, Question.SUMMARY.id(), RowKeys.SUMMARY),
+        new Table.Read(desk.reign, Question.SUMMARY.id(), summary),
         new Table.Scan(
             desk.reign,
             Question.UNDECIDED.id(),
@@ -443,6 +446,8 @@ final class Reign {
           frontier.recover(watermarks);
         }
         case Stored.Generation generation -> desk.keyspace.recover(generation);
+        case Stored.AgingProgress progress -> aging.ifPresent(it -> it.recover(progress));
+        case Stored.ForgettingProgress progress -> forgetting.recover(progress);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);
         case Stored.Bequest bequest -> splitting.recover(bequest, context);
@@ -490,7 +495,9 @@ final class Reign {
 
   /** A version of the new generation would hide the writes of the votes from the last. */
   private void growOlder(Context context) {
-    aging.orElseThrow().growOlder(context);
+    if (!aging.orElseThrow().stepEnded(context)) {
+      return;
+    }
     desk.telling.discloseAll();
     desk.outbox.keepReadsBehind();
   }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * e cursor key     Deletion
  * f cursor id      Recorded
  * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
- * s name           Watermarks and Generation
+ * s name           Watermarks, Generation, and the progress of aging and forgetting
  * u seat           Undecided
  * v stamp attempt  Cast
  * </pre>
@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 public final class RowKeys {
   static final Bytes WATERMARKS = Bytes.of("sw");
   static final Bytes GENERATION = Bytes.of("sg");
+  static final Bytes AGING = Bytes.of("sa");
+  static final Bytes FORGETTING = Bytes.of("sf");
   static final Bytes CENSUS = Bytes.of("mc");
   static final Bytes DEED = Bytes.of("md");
   static final Bytes BEQUEST = Bytes.of("mb");
@@ -37,6 +39,9 @@ public final class RowKeys {
   /** What a new leader reads first. The deed comes before the bequest, which refers to it. */
   static final List<Bytes> SUMMARY =
       List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
+
+  /** What it reads after those, under {@link Settings.Upkeep}. */
+  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING);
 
   /** The range of rows that expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");

@@ -12,13 +12,15 @@ import java.util.Optional;
  * @param forgettingPeriod a vote is kept for three to five of these, and a coordinator's clock may
  *     lag by one before its attempts are refused
  * @param retention empty to keep ids, and the traces of deleted keys, for ever
+ * @param upkeep empty if forgetting may simply wait for faults to end, as in most checks
  */
 public record Settings(
     Limits limits,
     Patience patience,
     Copying copying,
     Duration forgettingPeriod,
-    Optional<Retention> retention) {
+    Optional<Retention> retention,
+    Optional<Upkeep> upkeep) {
   /** In production, whatever the retention time. */
   public static final int GENERATIONS_KEPT = 5;
 
@@ -84,6 +86,22 @@ public record Settings(
    */
   public record Retention(Duration time, int generations, Duration pause) {}
 
+  /**
+   * How forgetting goes on while faults last.
+   *
+   * @param step the shortest step of a {@link SteppedTimer}
+   */
+  public record Upkeep(Duration step) {}
+
+  public Settings(
+      Limits limits,
+      Patience patience,
+      Copying copying,
+      Duration forgettingPeriod,
+      Optional<Retention> retention) {
+    this(limits, patience, copying, forgettingPeriod, retention, Optional.empty());
+  }
+
   public static Settings production(Duration retention) {
     Duration kept = retention.plus(longestWait(retention));
     // A seal takes up to two and a half periods, and must stop old copies before their id goes.
@@ -93,7 +111,8 @@ public record Settings(
         new Patience(Duration.ofMillis(25), 8, 16, 20),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         forgettingPeriod,
-        Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))));
+        Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))),
+        Optional.of(new Upkeep(Duration.ofMillis(500))));
   }
 
   /**

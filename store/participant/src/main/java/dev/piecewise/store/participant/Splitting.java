@@ -29,6 +29,9 @@ import java.util.List;
  * child has its slots, nothing is sent: the rows are only read, to count the keys that go.
  */
 final class Splitting {
+  /** A copy that has come so far is worth keeping the lead for. */
+  private static final int LONG_COPY_PARCELS = 16;
+
   private final Desk desk;
   private final Voting voting;
   private final Decisions decisions;
@@ -51,6 +54,8 @@ final class Splitting {
 
   /** Whether the child has its slots from a split that this table has lost. */
   private boolean childOwnsSlots;
+
+  private boolean keepsLead;
 
   Splitting(Desk desk, Voting voting, Decisions decisions, Settings.Copying limits) {
     this.desk = desk;
@@ -276,11 +281,23 @@ final class Splitting {
   private void send(List<Disk.Change> changes, Context context) {
     if (!changes.isEmpty() && !childOwnsSlots) {
       courier.send(changes, false, context);
+      if (courier.label().parcel() >= LONG_COPY_PARCELS) {
+        keepLead(true, context);
+      }
+    }
+  }
+
+  /** The next leader would begin the copy anew, and the preferred one may fail again and again. */
+  private void keepLead(boolean keep, Context context) {
+    if (keep != keepsLead) {
+      keepsLead = keep;
+      context.send(context.self(Table.REPLICA), new Table.KeepLead(desk.reign, keep));
     }
   }
 
   private void stop(Context context) {
     context.cancel(Reminder.RESEND_PARCEL);
+    keepLead(false, context);
     desk.keyspace.reportTo(null);
     courier = null;
     slots = null;

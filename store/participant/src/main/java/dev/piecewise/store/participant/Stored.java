@@ -100,6 +100,24 @@ public sealed interface Stored extends Table.Sized {
   /** See {@link Judge}. */
   record Generation(long number, long expiredBelowMillis) implements Stored {}
 
+  /**
+   * How far {@link Aging} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of this generation has passed
+   * @param sweepFrom where an unfinished sweep goes on
+   */
+  record AgingProgress(long generation, long elapsedMillis, Optional<Bytes> sweepFrom)
+      implements Stored {}
+
+  /**
+   * How far {@link Forgetting} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of the period has passed
+   * @param nextSeal what is sealed at its end; 0 if it has not begun
+   * @param lastSeal what was sealed at the end of the period before
+   */
+  record ForgettingProgress(long elapsedMillis, long nextSeal, long lastSeal) implements Stored {}
+
   /** How many keys have a value. */
   record Census(long keys) implements Stored {}
 

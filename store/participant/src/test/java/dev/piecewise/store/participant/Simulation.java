@@ -1,6 +1,4 @@
 package dev.piecewise.store.participant;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -10,13 +8,15 @@ import dev.piecewise.machine.Ref;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * Runs machines in virtual time, on infinitely fast processors. The checker says
- * what can happen; this says how long queues get when links and commits take what they usually do.
+ * Runs machines in virtual time, on infinitely fast processors. The checker says what can happen;
+ * this says how long queues get when links and commits take what they usually do.
  */
 final class Simulation {
   /** Between the threads of a node, and for {@link Context#soon}. */

@@ -31,6 +31,11 @@ final class SteadyTable implements Machine<Object> {
   final NavigableMap<Bytes, Object> rows;
   long writes;
 
+  /** What it has been advised about keeping the lead, in order. */
+  final List<Boolean> leadKept = new ArrayList<>();
+
+  private long reign = 1;
+
   /** While set, it commits nothing. */
   boolean stalled;
 
@@ -60,9 +65,19 @@ final class SteadyTable implements Machine<Object> {
     }
   }
 
+  /** As if another replica had been elected. The writes that are not committed are lost. */
+  void beginNextReign(Context context) {
+    uncommitted.forEach(write -> context.cancel(write.number()));
+    uncommitted.clear();
+    ripe.clear();
+    reply(new Table.Lead(++reign), context);
+  }
+
   @Override
   public void receive(Object request, Context context) {
     switch (request) {
+      case Table.Request stale when stale.reign() != reign -> {}
+      case Table.KeepLead(_, boolean keep) -> leadKept.add(keep);
       case Table.Write _ when stalled -> {}
       case Table.Write write -> {
         uncommitted.add(write);
@@ -98,10 +113,10 @@ final class SteadyTable implements Machine<Object> {
         Table.Write write = uncommitted.removeFirst();
         writes++;
         write.changes().forEach(this::apply);
-        reply(new Table.Written(1, write.number()), context);
+        reply(new Table.Written(reign, write.number()), context);
       }
-    } else {
-      reply(new Table.Confirmed(1, ((Table.Confirm) request).number()), context);
+    } else if (((Table.Confirm) request).reign() == reign) {
+      reply(new Table.Confirmed(reign, ((Table.Confirm) request).number()), context);
     }
   }
 
@@ -118,7 +133,7 @@ final class SteadyTable implements Machine<Object> {
     long bytes = found.stream().mapToLong(row -> ((Stored) row.value()).approximateBytes()).sum();
     bytesRead += bytes;
     mostBytesInAnswer = Math.max(mostBytesInAnswer, bytes);
-    reply(new Table.Rows(1, query.id(), found), context);
+    reply(new Table.Rows(reign, query.id(), found), context);
   }
 
   private static void reply(Table.Reply reply, Context context) {

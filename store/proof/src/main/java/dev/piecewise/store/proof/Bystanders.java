@@ -1,5 +1,4 @@
 package dev.piecewise.store.proof;
-import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.log.Log;
@@ -12,6 +11,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Relay;
 import dev.piecewise.store.participant.checks.Participants;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;

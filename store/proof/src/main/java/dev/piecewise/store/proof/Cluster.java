@@ -1,5 +1,4 @@
 package dev.piecewise.store.proof;
-import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
@@ -23,6 +22,7 @@ import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.coordinator.checks.HonestDecisions;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.Relay;
 import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.participant.checks.Participants;

@@ -108,6 +108,10 @@ final class Leader {
     appendMark(succession.want(members, epoch), context);
   }
 
+  void keepLead(boolean keep) {
+    succession.keepLead(keep);
+  }
+
   /** The leader's own sync runs alongside those of its followers (§10.2.1). */
   void flush(Context context) {
     log.sync(context.disk());

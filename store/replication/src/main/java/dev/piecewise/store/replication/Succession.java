@@ -29,6 +29,8 @@ final class Succession {
   /** For how many heartbeats in a row the preferred leader has kept up. */
   private int steadyBeats;
 
+  private boolean keepsLead;
+
   Succession(int handBackBeats, Standing self, StoredLog log, Peers peers) {
     this.handBackBeats = handBackBeats;
     this.self = self;
@@ -55,6 +57,11 @@ final class Succession {
   void finish() {
     wanted = List.of();
     steadyBeats = handBackBeats;
+    keepsLead = false;
+  }
+
+  void keepLead(boolean keep) {
+    keepsLead = keep;
   }
 
   /** Whether no plan depends on how far each follower is. */
@@ -112,6 +119,7 @@ final class Succession {
     steadyBeats = Math.min(steadyBeats + 1, handBackBeats);
     boolean ready =
         steadyBeats == handBackBeats
+            && !keepsLead
             && wanted.isEmpty()
             && isSettled()
             && preferred.keepsUpWith(log.lastIndex());

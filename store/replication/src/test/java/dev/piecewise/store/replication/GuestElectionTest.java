@@ -57,6 +57,25 @@ class GuestElectionTest {
     assertThat(isAnyElected()).isTrue();
   }
 
+  @Test
+  void theLeadIsNotHandedBackWhileTheClientKeepsIt() {
+    nodes.forEach(Node::boot);
+    Node deputy = nodes.get(1);
+    deputy.take(new Log.Found(List.of(1)));
+    deputy.take(new Log.Listed(0, List.of(1)));
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    deputy.take(new Log.ChangeMembers(deputy.reign, ALL, 1));
+    for (int beat = 0; beat < 40; beat++) {
+      deputy.take(new Log.KeepLead(deputy.reign, true));
+      deputy.fire(Reminder.Plain.HEARTBEAT);
+    }
+    assertThat(deputy.replica.status().elected()).isTrue();
+
+    deputy.take(new Log.KeepLead(deputy.reign, false));
+    deputy.fire(Reminder.Plain.HEARTBEAT);
+    assertThat(nodes.getFirst().replica.status().elected()).isTrue();
+  }
+
   private boolean isAnyElected() {
     return nodes.stream().anyMatch(node -> node.replica.status().elected());
   }

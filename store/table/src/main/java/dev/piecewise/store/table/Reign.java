@@ -53,6 +53,7 @@ final class Reign {
       case Table.Query query -> waiting.add(query);
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
       case Table.Confirm confirm -> ask(new Log.Confirm(number, PROOF + confirm.number()), context);
+      case Table.KeepLead(_, boolean keep) -> ask(new Log.KeepLead(number, keep), context);
       case Table.ChangeMembers change -> {
         wanted = change;
         ask(new Log.ChangeMembers(number, change.members(), change.epoch()), context);

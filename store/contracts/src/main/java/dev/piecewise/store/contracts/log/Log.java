@@ -109,6 +109,12 @@ public final class Log {
   }
 
   /**
+   * Advice, which is not answered: whether to put off handing the lead back to the preferred
+   * member. It lapses with the reign, and once a {@link ChangeMembers} is answered.
+   */
+  public record KeepLead(long reign, boolean keep) implements Request {}
+
+  /**
    * From the owner: the log is new, and these are its founders. All of them must be told the same.
    * A replica that holds anything, or has ever been retired, ignores it.
    */

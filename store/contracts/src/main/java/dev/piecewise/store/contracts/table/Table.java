@@ -102,6 +102,12 @@ public final class Table {
     }
   }
 
+  /**
+   * Advice, which is not answered: whether the client has long work in hand that ends with its
+   * reign. If so, the lead is not handed back to the preferred replica.
+   */
+  public record KeepLead(long reign, boolean keep) implements Request {}
+
   /** The client's last message, in answer to {@link Closing}. It stops. */
   public record Closed() implements Request {
     @Override

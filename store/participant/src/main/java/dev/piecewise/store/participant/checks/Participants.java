@@ -1,5 +1,4 @@
 package dev.piecewise.store.participant.checks;
-import dev.piecewise.store.participant.Relay;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Interface;
@@ -14,6 +13,7 @@ import dev.piecewise.store.contracts.table.model.Tables;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Relay;
 import dev.piecewise.store.participant.Settings;
 import java.time.Duration;
 import java.util.Optional;
@@ -79,7 +79,8 @@ public final class Participants {
         settings.patience(),
         settings.copying(),
         settings.forgettingPeriod(),
-        Optional.of(new Settings.Retention(ANY, GENERATIONS_KEPT, ANY)));
+        Optional.of(new Settings.Retention(ANY, GENERATIONS_KEPT, ANY)),
+        settings.upkeep());
   }
 
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
@@ -120,7 +121,8 @@ public final class Participants {
     for (ShardMap.Owner child : recipe.descendants()) {
       lineage = lineage.and(onTable(map, child, settings, Contents.EMPTY));
     }
-    return lineage.hide(Table.REPLICA, Table.CLIENT, Handover.PEER, ClockPoll.REPLICA, Relay.REPLICA);
+    return lineage.hide(
+        Table.REPLICA, Table.CLIENT, Handover.PEER, ClockPoll.REPLICA, Relay.REPLICA);
   }
 
   /** What a model stands for: participants on a model of their table, with the same keys. */

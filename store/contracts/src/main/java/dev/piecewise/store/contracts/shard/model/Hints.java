@@ -1,18 +1,18 @@
 package dev.piecewise.store.contracts.shard.model;
-import dev.piecewise.store.contracts.shard.Age;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A modelled lineage's advice. Anyone who has ever asked it anything may be told anything, except a
@@ -65,7 +65,8 @@ final class Hints {
       if (!births.isEmpty() && births.last() - births.first() > Age.TOLERANCE_MILLIS) {
         actions.mishap(
             "tell " + client + " of a birth",
-            it -> it.send(client, new Shard.LatestBirth(it.choose(List.copyOf(births.reversed())))));
+            it ->
+                it.send(client, new Shard.LatestBirth(it.choose(List.copyOf(births.reversed())))));
       }
     }
     for (Ref<Fellow.Message> fellow : actions.among(Ref.class, fellows.keySet())) {

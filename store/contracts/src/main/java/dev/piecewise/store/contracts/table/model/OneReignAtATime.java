@@ -46,7 +46,7 @@ public final class OneReignAtATime implements Monitor {
       switch (request) {
         case Table.Write write -> claim.timelyWrite = write.number();
         case Table.Confirm confirm -> claim.timelyConfirm = confirm.number();
-        case Table.Query _, Table.ChangeMembers _, Table.Closed _ -> {}
+        case Table.Query _, Table.ChangeMembers _, Table.KeepLead _, Table.Closed _ -> {}
       }
     }
   }

@@ -1,0 +1,88 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that takes longer than any one leader lasts. The time is virtual. */
+class ElectionsTest {
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+  private static final Duration KEPT = RETENTION.plus(Settings.longestWait(RETENTION));
+  private static final Bytes ID = Bytes.of("b");
+  private static final Outcome OUTCOME =
+      new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED);
+
+  private final SimulatedStore store =
+      new SimulatedStore(2, Map.of(), Settings.production(RETENTION));
+  private final SteadyTable table = store.tables.getFirst();
+
+  /** Each id comes at another point of a generation. */
+  @ParameterizedTest
+  @ValueSource(ints = {700, 3_000, 40_000})
+  void idsAreForgottenButNeverEarly(int reignMillis) {
+    electEvery(reignMillis);
+    for (int count = 0; count < 8; count++) {
+      store.simulation.runFor(Duration.ofMillis(37_013));
+      claim(ID);
+      store.simulation.runFor(KEPT);
+      assertThat(table.rows).containsKey(RowKeys.id(ID));
+      store.simulation.runFor(KEPT);
+      assertThat(table.rows).doesNotContainKey(RowKeys.id(ID));
+    }
+  }
+
+  @Test
+  void aSweepGoesOnWhereTheLastLeaderLeftIt() {
+    claim(ID);
+    var young = new Stored.Recorded(OUTCOME, Integer.MAX_VALUE, Optional.empty());
+    IntStream.range(0, 20_000)
+        .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
+    electEvery(3_000);
+    store.simulation.runFor(KEPT.multipliedBy(2));
+    assertThat(table.rows.containsKey(RowKeys.id(ID))).isFalse();
+  }
+
+  @Test
+  void votesAreSealedAndForgottenOnEveryShard() {
+    electEvery(3_000);
+    store.transact(
+        List.of(Part.of(new Op.Add(ID, 1)), Part.of(new Op.Add(Bytes.of("a"), 1))), _ -> {});
+    store.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(store.tables).allMatch(it -> it.rows.tailMap(RowKeys.votesFrom(0)).isEmpty());
+  }
+
+  @Test
+  void theLeadIsKeptForAsLongAsALongCopyLasts() {
+    Bytes value = Bytes.wrap(new byte[200_000]);
+    IntStream.range(0, 200).forEach(it -> store.run(new Op.Set(Bytes.of("key" + it), value)));
+    store.split(Slots.COUNT / 4);
+    store.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(table.leadKept).containsExactly(true, false);
+  }
+
+  private void claim(Bytes id) {
+    store.run(new Part(Optional.of(new Part.Claim(id, OUTCOME)), List.of()));
+  }
+
+  private void electEvery(int millis) {
+    store.simulation.after(
+        1_000L * millis,
+        () -> {
+          table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+          electEvery(millis);
+        });
+  }
+}
