@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
@@ -39,6 +40,7 @@ final class Decisions {
 
   private final Desk desk;
   private final Settings.Patience patience;
+  private final boolean appeals;
   private final SortedMap<Attempt, Holder> holders = new TreeMap<>();
 
   /** The seats below {@code seats} that nobody has. */
@@ -74,9 +76,10 @@ final class Decisions {
     }
   }
 
-  Decisions(Desk desk, Settings.Patience patience) {
+  Decisions(Desk desk, Settings settings) {
     this.desk = desk;
-    this.patience = patience;
+    patience = settings.patience();
+    appeals = settings.upkeep().isPresent();
   }
 
   Set<Attempt> undecided() {
@@ -120,6 +123,12 @@ final class Decisions {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }
 
+  /** The least stamp from which on nothing below the given one is undecided. */
+  long decidedFrom(long below) {
+    var older = holders.headMap(new Attempt(below, Long.MIN_VALUE, Long.MIN_VALUE));
+    return older.isEmpty() ? 0 : older.lastKey().stamp() + 1;
+  }
+
   /** Holds the keys of a ticket that was just voted on. */
   void await(Ticket ticket) {
     Judge voter = desk.keyspace.judge();
@@ -142,14 +151,14 @@ final class Decisions {
 
   /**
    * A coordinator that has sent its decision asks for no results again. The vote itself may have to
-   * stay for long, since none is deleted while any shard is out.
+   * stay for long, if a shard that it names goes out.
    */
   void dropResults(Attempt attempt, Context context) {
     if (holders.containsKey(attempt)) {
       Vote vote = desk.workspace.vote(attempt).orElseThrow();
       if (vote.showsValues() && vote.resultBytes() > Stored.OVERHEAD_BYTES) {
         context.mark("dropped the results of a decided vote");
-        desk.workspace.put(RowKeys.vote(attempt), new Stored.Abridged());
+        desk.workspace.abridge(attempt);
       }
     }
   }
@@ -292,6 +301,13 @@ final class Decisions {
     return holder;
   }
 
+  /** A fellow that has long been silent may have thinned its votes. */
+  private Fellow.Message question(
+      Ticket ticket, int slot, boolean late, Ref<Fellow.Message> asker) {
+    var resolve = new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, asker);
+    return late && appeals ? new Fellow.Appeal(resolve, ticket.slots) : resolve;
+  }
+
   private void askFellows(Holder holder, Context context) {
     // Wounds are common, and a shard's first node nearly always leads. If not, a patrol asks all.
     boolean leaderOnly = holder.gap == 0 && holder.ticket.wounded;
@@ -305,18 +321,13 @@ final class Decisions {
     Ticket ticket = holder.ticket;
     for (int slot : ticket.slots) {
       if (slot != ticket.part.slot() && !holder.stances.containsKey(slot)) {
-        var resolve =
-            new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, context.self(Fellow.SHARD));
+        Fellow.Message resolve = question(ticket, slot, relayed, context.self(Fellow.SHARD));
         ShardMap.Owner fellow = desk.estate.map().ownerOf(slot);
         for (int node : leaderOnly ? fellow.nodes().subList(0, 1) : fellow.nodes()) {
           desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), resolve);
         }
         if (relayed) {
-          Relay.ask(
-              desk,
-              fellow,
-              asker -> new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, asker),
-              context);
+          Relay.ask(desk, fellow, asker -> question(ticket, slot, true, asker), context);
         }
       }
     }

@@ -19,10 +19,13 @@ import java.util.Optional;
  *
  * <p>It counts slots and not shards, so a child that it has not heard of is not overlooked. No
  * clock is read: the timer only decides how late an honest attempt may be.
+ *
+ * <p>One shard that is out stalls all this. {@link Thinning} then deletes what it cannot need.
  */
 final class Forgetting {
   private final Desk desk;
   private final Decisions decisions;
+  private final Thinning thinning;
   private final SteppedTimer timer;
   private final Optional<Settings.Upkeep> upkeep;
   private final SlotMarks settledBelow = new SlotMarks();
@@ -33,13 +36,15 @@ final class Forgetting {
 
   private long lastSeal;
   private boolean timerSet;
+  private int stalledPeriods;
 
   /** Whether an earlier leader has asked about the last seal, and taken the answers with it. */
   private boolean answersLost;
 
-  Forgetting(Desk desk, Decisions decisions, Settings settings) {
+  Forgetting(Desk desk, Decisions decisions, Thinning thinning, Settings settings) {
     this.desk = desk;
     this.decisions = decisions;
+    this.thinning = thinning;
     upkeep = settings.upkeep();
     Duration period = settings.forgettingPeriod();
     timer = new SteppedTimer(Reminder.FORGET_VOTES, period, period.dividedBy(4), upkeep);
@@ -53,6 +58,7 @@ final class Forgetting {
     timer.recover(progress.elapsedMillis());
     nextSeal = progress.nextSeal();
     lastSeal = progress.lastSeal();
+    stalledPeriods = progress.stalledPeriods();
     answersLost = lastSeal > marks.forgottenBelow();
   }
 
@@ -96,6 +102,10 @@ final class Forgetting {
     if (answersLost) {
       answersLost = false;
       askToSeal(desk.estate.slots(), context);
+      thinning.sweep(marks.forgottenBelow(), context);
+      if (isStalled()) {
+        thinning.canvass(lastSeal, context);
+      }
     }
   }
 
@@ -112,7 +122,7 @@ final class Forgetting {
     } else {
       desk.outbox.put(
           RowKeys.FORGETTING,
-          new Stored.ForgettingProgress(timer.elapsedMillis(), nextSeal, lastSeal));
+          new Stored.ForgettingProgress(timer.elapsedMillis(), nextSeal, lastSeal, stalledPeriods));
     }
   }
 
@@ -137,6 +147,11 @@ final class Forgetting {
     }
   }
 
+  void asked(Fellow.Canvass canvass) {
+    raise(0, canvass.below(), 0);
+    thinning.answer(canvass);
+  }
+
   void heard(Fellow.Settled settled) {
     settledBelow.raise(settled.slots(), settled.below());
   }
@@ -155,8 +170,20 @@ final class Forgetting {
       desk.outbox.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
       raise(allSettledBelow, 0, 0);
+      stalledPeriods = 0;
+      thinning.forgot(allSettledBelow);
+    } else if (upkeep.isPresent() && !isStalled()) {
+      stalledPeriods++;
     }
     raise(0, lastSeal, 0);
+    if (isStalled()) {
+      thinning.thin(marks.forgottenBelow(), context);
+      thinning.canvass(lastSeal, context);
+    }
+  }
+
+  private boolean isStalled() {
+    return upkeep.isPresent() && stalledPeriods >= upkeep.get().stalledPeriods();
   }
 
   private void askToSeal(Span owned, Context context) {
@@ -179,6 +206,9 @@ final class Forgetting {
     var seal = new Fellow.Seal(lastSeal, slots.last(), context.self(Fellow.SHARD));
     for (int node : fellow.nodes()) {
       desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
+    }
+    if (isStalled()) {
+      Relay.ask(desk, fellow, asker -> new Fellow.Seal(lastSeal, slots.last(), asker), context);
     }
   }
 

@@ -267,7 +267,8 @@ public final class Participant implements Machine<Object> {
   }
 
   private void adviseFellow(Object message, Context context) {
-    if (message instanceof Fellow.Resolve resolve) {
+    Object question = message instanceof Fellow.Appeal appeal ? appeal.resolve() : message;
+    if (question instanceof Fellow.Resolve resolve) {
       relocation().ifPresent(owner -> context.send(resolve.asker(), new Fellow.Relocated(owner)));
     }
   }

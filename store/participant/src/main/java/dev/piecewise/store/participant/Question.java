@@ -12,7 +12,8 @@ enum Question {
   SWEEP,
   COPY,
   ADOPTION,
-  OUTCOMES;
+  OUTCOMES,
+  VOTES;
 
   private static final Question[] BY_ID = values();
 

@@ -26,6 +26,7 @@ final class Reign {
   private final Desk desk;
   private final Decisions decisions;
   private final Forgetting forgetting;
+  private final Thinning thinning;
   private final Voting voting;
   private final Surveys surveys;
   private final Splitting splitting;
@@ -54,11 +55,12 @@ final class Reign {
   Reign(Desk desk, Settings settings) {
     this.desk = desk;
     int pageRows = settings.limits().pageRows();
-    decisions = new Decisions(desk, settings.patience());
-    forgetting = new Forgetting(desk, decisions, settings);
-    voting = new Voting(desk, decisions, forgetting, settings);
+    decisions = new Decisions(desk, settings);
+    thinning = new Thinning(desk, decisions, settings);
+    forgetting = new Forgetting(desk, decisions, thinning, settings);
+    voting = new Voting(desk, decisions, forgetting, thinning, settings);
     surveys = new Surveys(desk, decisions, pageRows);
-    splitting = new Splitting(desk, voting, decisions, settings.copying());
+    splitting = new Splitting(desk, voting, decisions, thinning, settings.copying());
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
@@ -150,7 +152,7 @@ final class Reign {
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {
         if (accepts(client, slot, desk.admission.hasRoomToResolve(), context)) {
-          start(new Task.Challenge(attempt, slot, true, client), context);
+          start(new Task.Challenge(attempt, slot, true, client, List.of()), context);
         }
       }
       case Shard.Scan scan -> survey(scan, scan.client(), Cursors.slotOf(scan.cursor()), context);
@@ -169,11 +171,14 @@ final class Reign {
 
   void take(Fellow.Message message, Context context) {
     switch (message) {
-      case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) -> {
+      case Fellow.Resolve resolve -> resolve(resolve, List.of(), context);
+      case Fellow.Appeal(var resolve, var slots) -> resolve(resolve, slots, context);
+      case Fellow.Canvass canvass -> {
         if (desk.admission.hasRoomToResolve()) {
-          start(new Task.Challenge(attempt, slot, insists, asker), context);
+          forgetting.asked(canvass);
         }
       }
+      case Fellow.Clear clear -> thinning.heard(clear, forgetting.forgottenBelow());
       case Fellow.Seal seal -> {
         if (desk.admission.hasRoomToResolve()) {
           forgetting.asked(seal);
@@ -271,6 +276,7 @@ final class Reign {
       case BODIES -> desk.bodies.fetched(rows, context).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
+      case VOTES -> thinning.scanned(rows, forgetting.forgottenBelow(), context);
       case COPY -> splitting.scanned(rows, context);
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
       case ADOPTION -> {
@@ -303,6 +309,12 @@ final class Reign {
   void end(Context context) {
     List.of(Reminder.values()).forEach(context::cancel);
     decisions.watch(Set.of(), context);
+  }
+
+  private void resolve(Fellow.Resolve it, List<Integer> slots, Context context) {
+    if (desk.admission.hasRoomToResolve()) {
+      start(new Task.Challenge(it.attempt(), it.slot(), it.insists(), it.asker(), slots), context);
+    }
   }
 
   /** Newcomers from a clock that lags would pass the waiters from any other, without end. */
@@ -381,7 +393,7 @@ final class Reign {
             owner ? desk.estate.splitPoints() : List.of(),
             desk.estate.rangeStarts(),
             splitting.isTransferring(),
-            forgetting.forgottenBelow(),
+            Math.max(forgetting.forgottenBelow(), thinning.thinnedBelow()),
             decisions.possibleOrphans(order.forgottenBelow()),
             decisions.oldestOrphans()));
   }
@@ -448,6 +460,7 @@ final class Reign {
         case Stored.Generation generation -> desk.keyspace.recover(generation);
         case Stored.AgingProgress progress -> aging.ifPresent(it -> it.recover(progress));
         case Stored.ForgettingProgress progress -> forgetting.recover(progress);
+        case Stored.Thinned thinned -> thinning.recover(thinned);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);
         case Stored.Bequest bequest -> splitting.recover(bequest, context);

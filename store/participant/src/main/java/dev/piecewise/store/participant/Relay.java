@@ -36,7 +36,10 @@ public final class Relay {
   }
 
   static boolean isAnswer(Fellow.Message message) {
-    return !(message instanceof Fellow.Resolve || message instanceof Fellow.Seal);
+    return !(message instanceof Fellow.Resolve
+        || message instanceof Fellow.Appeal
+        || message instanceof Fellow.Seal
+        || message instanceof Fellow.Canvass);
   }
 
   /** Has each of the leader's followers ask a fellow, once the changes so far are committed. */

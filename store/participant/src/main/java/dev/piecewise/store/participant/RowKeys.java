@@ -20,9 +20,9 @@ import java.util.stream.Stream;
  * e cursor key     Deletion
  * f cursor id      Recorded
  * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
- * s name           Watermarks, Generation, and the progress of aging and forgetting
+ * s name           Watermarks, Generation, and the progress of aging, forgetting and thinning
  * u seat           Undecided
- * v stamp attempt  Cast
+ * v stamp attempt  Cast or Abridged, perhaps Labelled
  * </pre>
  */
 public final class RowKeys {
@@ -30,6 +30,7 @@ public final class RowKeys {
   static final Bytes GENERATION = Bytes.of("sg");
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
+  static final Bytes THINNED = Bytes.of("st");
   static final Bytes CENSUS = Bytes.of("mc");
   static final Bytes DEED = Bytes.of("md");
   static final Bytes BEQUEST = Bytes.of("mb");
@@ -41,7 +42,7 @@ public final class RowKeys {
       List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link Settings.Upkeep}. */
-  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING);
+  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED);
 
   /** The range of rows that expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");

@@ -90,8 +90,9 @@ public record Settings(
    * How forgetting goes on while faults last.
    *
    * @param step the shortest step of a {@link SteppedTimer}
+   * @param stalledPeriods after so many in which no vote was forgotten, {@link Thinning} begins
    */
-  public record Upkeep(Duration step) {}
+  public record Upkeep(Duration step, int stalledPeriods) {}
 
   public Settings(
       Limits limits,
@@ -112,7 +113,7 @@ public record Settings(
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         forgettingPeriod,
         Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))),
-        Optional.of(new Upkeep(Duration.ofMillis(500))));
+        Optional.of(new Upkeep(Duration.ofMillis(500), 6)));
   }
 
   /**

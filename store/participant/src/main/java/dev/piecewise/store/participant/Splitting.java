@@ -35,6 +35,7 @@ final class Splitting {
   private final Desk desk;
   private final Voting voting;
   private final Decisions decisions;
+  private final Thinning thinning;
   private final Settings.Copying limits;
 
   /** Null unless a copy or a bequest is on its way. */
@@ -57,10 +58,12 @@ final class Splitting {
 
   private boolean keepsLead;
 
-  Splitting(Desk desk, Voting voting, Decisions decisions, Settings.Copying limits) {
+  Splitting(
+      Desk desk, Voting voting, Decisions decisions, Thinning thinning, Settings.Copying limits) {
     this.desk = desk;
     this.voting = voting;
     this.decisions = decisions;
+    this.thinning = thinning;
     this.limits = limits;
   }
 
@@ -242,6 +245,7 @@ final class Splitting {
 
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
+    thinning.share();
     context.mark("gave slots up");
     var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
     changes.add(new Disk.Put(RowKeys.CENSUS, new Stored.Census(copy.keys())));

@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -74,6 +75,23 @@ public sealed interface Stored extends Table.Sized {
     public static final Vote VOTE = new Vote.Yes(List.of());
   }
 
+  /** A {@link Cast} or an {@link Abridged}, with what {@link Thinning} needs of its attempt. */
+  record Labelled(Stored vote, List<Integer> slots) implements Stored {
+    public Labelled {
+      slots = List.copyOf(slots);
+    }
+
+    @Override
+    public int approximateBytes() {
+      return vote.approximateBytes() + Short.BYTES * slots.size();
+    }
+  }
+
+  /** The vote in a {@link Labelled}, or else the value itself. */
+  static Object unlabelled(Object value) {
+    return value instanceof Labelled labelled ? labelled.vote() : value;
+  }
+
   /**
    * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
    * these.
@@ -115,8 +133,43 @@ public sealed interface Stored extends Table.Sized {
    * @param elapsedMillis at least so much of the period has passed
    * @param nextSeal what is sealed at its end; 0 if it has not begun
    * @param lastSeal what was sealed at the end of the period before
+   * @param stalledPeriods how many have ended since votes were last forgotten, up to a limit
    */
-  record ForgettingProgress(long elapsedMillis, long nextSeal, long lastSeal) implements Stored {}
+  record ForgettingProgress(long elapsedMillis, long nextSeal, long lastSeal, int stalledPeriods)
+      implements Stored {}
+
+  /**
+   * Where {@link Thinning} stands.
+   *
+   * @param stretches in the order of their stamps
+   * @param sweptBelow the votes below this have been looked at
+   * @param sharedBelow an attempt below this may be held on the other side of a split
+   */
+  record Thinned(List<Stretch> stretches, long sweptBelow, long sharedBelow) implements Stored {
+    public Thinned {
+      stretches = List.copyOf(stretches);
+    }
+  }
+
+  /** Among these stamps, only the votes on attempts that name a kept slot are sure to be there. */
+  record Stretch(long from, long below, List<Span> kept) {
+    public Stretch {
+      kept = List.copyOf(kept);
+    }
+
+    boolean keeps(List<Integer> slots) {
+      return slots.stream().anyMatch(slot -> kept.stream().anyMatch(it -> it.contains(slot)));
+    }
+
+    Stretch alsoKeeping(List<Span> more) {
+      var either = new SlotMarks();
+      kept.forEach(slots -> either.raise(slots, 1));
+      more.forEach(slots -> either.raise(slots, 1));
+      var neither = new SlotMarks();
+      either.below(1).forEach(slots -> neither.raise(slots, 1));
+      return new Stretch(from, below, neither.below(1));
+    }
+  }
 
   /** How many keys have a value. */
   record Census(long keys) implements Stored {}

@@ -15,8 +15,13 @@ sealed interface Task permits Ticket, Task.Challenge, Task.Recovery, Task.Expiry
     return Optional.empty();
   }
 
-  /** A coordinator or a fellow shard wants a vote, even if it has to be a refusal. */
-  record Challenge(Attempt attempt, int slot, boolean insists, Ref<?> asker) implements Task {
+  /**
+   * A coordinator or a fellow shard wants a vote, even if it has to be a refusal.
+   *
+   * @param slots those of all the attempt's parts, or none if the asker has not named them
+   */
+  record Challenge(Attempt attempt, int slot, boolean insists, Ref<?> asker, List<Integer> slots)
+      implements Task {
     @Override
     public List<Bytes> rows() {
       return List.of(RowKeys.vote(attempt));

@@ -23,16 +23,19 @@ final class Voting {
   private final Telling telling;
   private final Decisions decisions;
   private final Forgetting forgetting;
+  private final Thinning thinning;
   private final Admission admission;
   private final Bodies bodies;
   private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
+  private final boolean labelsVotes;
   private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
 
   /** The attempts whose rows are being loaded, and whose answers are still wanted. */
   private final Set<Attempt> expected = new HashSet<>();
 
-  Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings settings) {
+  Voting(
+      Desk desk, Decisions decisions, Forgetting forgetting, Thinning thinning, Settings settings) {
     workspace = desk.workspace;
     outbox = desk.outbox;
     estate = desk.estate;
@@ -43,6 +46,8 @@ final class Voting {
     bodies = desk.bodies;
     this.decisions = decisions;
     this.forgetting = forgetting;
+    this.thinning = thinning;
+    labelsVotes = settings.upkeep().isPresent();
     patrolsBeforeRefusing = settings.patience().beforeRefusing();
     loggedResultBytes = settings.limits().loggedResultBytes();
   }
@@ -105,7 +110,14 @@ final class Voting {
       context.mark("refused an attempt unseen");
       cast(attempt, Vote.Refused.CONFLICT);
     }
-    tell(attempt, challenge.slot(), challenge.asker(), context);
+    boolean mustAppeal =
+        challenge.asker().face().equals(Fellow.SHARD)
+            && challenge.slots().isEmpty()
+            && !forgetting.isForgotten(attempt)
+            && mayBeThinned(attempt, List.of());
+    if (!mustAppeal) {
+      tell(attempt, challenge.slot(), challenge.slots(), challenge.asker(), context);
+    }
     workspace.leave(challenge);
   }
 
@@ -196,9 +208,9 @@ final class Voting {
     if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
       context.mark("abridged a vote");
       ticket.unabridged = vote;
-      log(ticket.attempt, new Stored.Abridged());
+      logWithSlots(ticket, new Stored.Abridged());
     } else {
-      cast(ticket.attempt, vote);
+      logWithSlots(ticket, new Stored.Cast(vote));
     }
     if (ticket.spansShards() && !(vote instanceof Vote.No)) {
       telling.add(ticket, voted(ticket, vote));
@@ -238,8 +250,12 @@ final class Voting {
     admission.finish(ticket);
   }
 
-  private void cast(Attempt attempt, Vote vote) {
-    log(attempt, new Stored.Cast(vote));
+  private void cast(Attempt attempt, Vote.Refused refusal) {
+    log(attempt, new Stored.Cast(refusal));
+  }
+
+  private void logWithSlots(Ticket ticket, Stored vote) {
+    log(ticket.attempt, labelsVotes ? new Stored.Labelled(vote, ticket.slots) : vote);
   }
 
   private void log(Attempt attempt, Stored vote) {
@@ -254,15 +270,19 @@ final class Voting {
       return false;
     }
     context.mark("answered from the record");
-    tell(attempt, ticket.part.slot(), ticket.client, context);
+    tell(attempt, ticket.part.slot(), ticket.slots, ticket.client, context);
     return true;
   }
 
+  private boolean mayBeThinned(Attempt attempt, List<Integer> slots) {
+    return workspace.vote(attempt).isEmpty() && thinning.mayHaveDeleted(attempt, slots);
+  }
+
   /** The seal is a refusal of every attempt below it that has no vote. */
-  private void tell(Attempt attempt, int slot, Ref<?> asker, Context context) {
+  private void tell(Attempt attempt, int slot, List<Integer> slots, Ref<?> asker, Context context) {
     decisions.disclose(attempt);
     Optional<Vote> vote =
-        forgetting.isForgotten(attempt)
+        forgetting.isForgotten(attempt) || mayBeThinned(attempt, slots)
             ? Optional.empty()
             : Optional.of(workspace.vote(attempt).orElse(Vote.Refused.CONFLICT));
     if (asker.face().equals(Fellow.SHARD)) {

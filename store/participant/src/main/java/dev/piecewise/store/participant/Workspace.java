@@ -211,7 +211,7 @@ final class Workspace {
   }
 
   Optional<Vote> vote(Attempt attempt) {
-    return switch (get(RowKeys.vote(attempt))) {
+    return switch (Stored.unlabelled(get(RowKeys.vote(attempt)))) {
       case Stored.Cast(Vote vote) -> Optional.of(vote);
       case Stored.Abridged() -> Optional.of(Stored.Abridged.VOTE);
       case null, default -> Optional.empty();
@@ -219,7 +219,13 @@ final class Workspace {
   }
 
   boolean isAbridged(Attempt attempt) {
-    return get(RowKeys.vote(attempt)) instanceof Stored.Abridged;
+    return Stored.unlabelled(get(RowKeys.vote(attempt))) instanceof Stored.Abridged;
+  }
+
+  void abridge(Attempt attempt) {
+    Bytes row = RowKeys.vote(attempt);
+    Stored vote = new Stored.Abridged();
+    put(row, get(row) instanceof Stored.Labelled it ? new Stored.Labelled(vote, it.slots()) : vote);
   }
 
   private void change(Bytes key, Stored value, boolean large) {

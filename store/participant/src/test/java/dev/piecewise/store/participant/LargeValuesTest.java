@@ -125,7 +125,8 @@ class LargeValuesTest {
     assertThat(votes).hasSize(2);
     assertThat(votes.stream().mapToInt(Vote::resultBytes).sum()).isEqualTo(8 * LARGE.length());
     assertThat(two.tables.stream().flatMap(it -> it.rows.values().stream()))
-        .noneMatch(row -> row instanceof Stored.Cast cast && cast.vote().showsValues());
+        .noneMatch(
+            row -> Stored.unlabelled(row) instanceof Stored.Cast cast && cast.vote().showsValues());
   }
 
   private static Part onEach(List<Bytes> keys, Function<Bytes, Op> op) {

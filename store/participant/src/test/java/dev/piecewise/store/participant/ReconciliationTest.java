@@ -282,6 +282,6 @@ class ReconciliationTest {
   }
 
   private static long count(SteadyTable table, Class<?> type) {
-    return table.rows.values().stream().filter(type::isInstance).count();
+    return table.rows.values().stream().map(Stored::unlabelled).filter(type::isInstance).count();
   }
 }

@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.shard;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
 
 /**
  * What shards say to each other, to finish stalled attempts and to forget finished ones. Questions
@@ -34,6 +35,16 @@ public final class Fellow {
    */
   public record Resolve(Attempt attempt, int slot, boolean insists, Ref<Message> asker)
       implements Message {}
+
+  /**
+   * A {@link Resolve} that names the slots of all the attempt's parts. A shard that has deleted
+   * some votes of that time needs those to tell whether it had one, and until then says nothing.
+   */
+  public record Appeal(Resolve resolve, List<Integer> slots) implements Message {
+    public Appeal {
+      slots = List.copyOf(slots);
+    }
+  }
 
   /** Answers a {@link Resolve}. */
   public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}
@@ -73,6 +84,23 @@ public final class Fellow {
    * those attempts. A shard says it of its own slots, and the dean also of them all.
    */
   public record Settled(Span slots, long below) implements Message {}
+
+  /**
+   * Seals as {@link Seal} does, but is answered by {@link Clear}. A shard asks all the others this
+   * when it has long waited in vain for every slot to settle.
+   */
+  public record Canvass(long below, int slot, Ref<Message> asker) implements Message {}
+
+  /**
+   * Of the attempts stamped from {@code from} up to but not including {@code below}, no part that
+   * one of these slots names is undecided, or ever will be, on either side of any split. Once that
+   * is known of all its parts, nobody can need the votes on an attempt.
+   */
+  public record Clear(Span slots, long from, long below) implements Message {
+    public boolean covers(Attempt attempt, int slot) {
+      return slots.contains(slot) && from <= attempt.stamp() && attempt.stamp() < below;
+    }
+  }
 
   /** See {@link Shard.Rerouted}. */
   public record Rerouted(ShardMap.Range route) implements Message {}

@@ -1,10 +1,12 @@
 package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.store.contracts.ops.Slots;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** A rising watermark for each slot, from 0. Neighbours with equal marks share one entry. */
@@ -32,6 +34,19 @@ public final class SlotMarks {
 
   public long leastIn(Span slots) {
     return Collections.min(runs.subMap(runs.floorKey(slots.first()), slots.last() + 1).values());
+  }
+
+  /** The slots whose marks are below this one. */
+  public List<Span> below(long mark) {
+    var spans = new ArrayList<Span>();
+    runs.forEach(
+        (first, own) -> {
+          if (own < mark) {
+            int next = Objects.requireNonNullElse(runs.higherKey(first), Slots.COUNT);
+            spans.add(new Span(first, next - 1));
+          }
+        });
+    return spans;
   }
 
   /** The least mark of all the other slots, or {@code Long.MAX_VALUE} if there are none. */

@@ -136,7 +136,8 @@ public final class Books {
   static boolean everyVoteIsForgotten(View view) {
     return isQuiet(view)
         && rows(view, Stored.Cast.class).findAny().isEmpty()
-        && rows(view, Stored.Abridged.class).findAny().isEmpty();
+        && rows(view, Stored.Abridged.class).findAny().isEmpty()
+        && rows(view, Stored.Labelled.class).findAny().isEmpty();
   }
 
   /** The table has to agree: a participant also serves while the news is on its way to it. */

@@ -45,6 +45,12 @@ record Cluster(ShardMap map, Settings settings, ShardModel.Aging aging, Descent 
     return new Cluster(map, settings, aging, Descent.of(first(), habits, replicas, cuts));
   }
 
+  /** The same with what keeps forgetting going through long faults. */
+  Cluster withUpkeep() {
+    var thinning = new ShardModel.Aging(aging.generationsKept(), aging.lastGeneration(), true);
+    return new Cluster(map, Participants.withUpkeep(settings), thinning, descent);
+  }
+
   /** The same while the first shard is also moved, twice. */
   Cluster moving() {
     return new Cluster(map, settings, aging, descent.moving(first()));

@@ -83,6 +83,17 @@ public final class Participants {
         settings.upkeep());
   }
 
+  /** The same settings, with timers of two steps, and thinning as soon as forgetting stalls. */
+  static Settings withUpkeep(Settings settings) {
+    return new Settings(
+        settings.limits(),
+        settings.patience(),
+        settings.copying(),
+        settings.forgettingPeriod(),
+        settings.retention(),
+        Optional.of(new Settings.Upkeep(ANY.dividedBy(2), 1)));
+  }
+
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
   public static Piece real(ShardMap map, int shard, Settings settings) {
     return real(map, map.rangesOf(shard).getFirst().owner(), settings);

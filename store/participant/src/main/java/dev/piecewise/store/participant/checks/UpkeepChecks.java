@@ -19,13 +19,23 @@ import java.util.List;
  */
 final class UpkeepChecks {
   private static final Habits THOROUGH = new Habits(2, true, true, Integer.MAX_VALUE);
+  private static final Habits ERRATIC = new Habits(3, true, false, Integer.MAX_VALUE);
   private static final Bounds STORMY =
       Bounds.standard().crashes(2).damagedDisks(1).duplicates(6).mishaps(6);
 
   private UpkeepChecks() {}
 
   static List<Check> all() {
-    return List.of(frugal(), orders(), forgetful(), oneFastClock(), escrow());
+    return List.of(
+        frugal(),
+        orders(),
+        forgetful(),
+        oneFastClock(),
+        escrow(),
+        thinned(),
+        thinnedWhileSplitting(),
+        thinningRefines(),
+        steps());
   }
 
   private static Check frugal() {
@@ -76,6 +86,55 @@ final class UpkeepChecks {
         .invariant("one clock cannot make a deadline expire", Books::deadlineIsOpen)
         .reachesMark("kept a deadline open", "kept an id until its deadline")
         .search(Search.deep(STORMY, 300, 200));
+  }
+
+  /** A vote that went too soon would leave an attempt in doubt for good. */
+  private static Check thinned() {
+    return recoversFromThinning(
+        Cluster.of(Participants.TIGHT, 2, 1, 2)
+            .withUpkeep()
+            .allReal("participant.progress.thinned", Workloads.BANK, ERRATIC));
+  }
+
+  private static Check thinnedWhileSplitting() {
+    return recoversFromThinning(
+            Cluster.of(Participants.ROOMY, 2, 1)
+                .splitting(new AnyDirector.Habits(2, false, true), 1, Workloads.CUT)
+                .withUpkeep()
+                .allReal("participant.progress.thinned-split", Workloads.SPLIT_BANK, ERRATIC))
+        .reachesMark("finished a split");
+  }
+
+  private static Check recoversFromThinning(Check check) {
+    return check
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .patience(30_000)
+        .finishes("no key stays locked", Books::noKeyIsLocked)
+        .finishes("every vote is forgotten", Books::everyVoteIsForgotten)
+        .reachesMark("thinned a vote")
+        .search(Search.deep(STORMY, 150, 800));
+  }
+
+  private static Check thinningRefines() {
+    return Cluster.of(Participants.TIGHT, 2, 1, 2)
+        .withUpkeep()
+        .refinementBesideReal(
+            "participant.refines-shard.thinned", Workloads.BANK, new Habits(2, false, true, 2))
+        .reachesMark("thinned a vote", "asked in a leader's place")
+        .search(Search.deep(STORMY, 40, 800));
+  }
+
+  private static Check steps() {
+    return Cluster.of(Participants.TIGHT, 2, 1)
+        .agingUpTo(Integer.MAX_VALUE)
+        .withUpkeep()
+        .allReal("participant.progress.stepped", Workloads.LONG_LIVED, THOROUGH)
+        .clockReadings(Workloads.DEADLINE_MILLIS - 1, Workloads.DEADLINE_MILLIS + 1)
+        .invariant("an id is kept for its time", Books::idsAreKeptLongEnough)
+        .patience(10_000)
+        .finishes("ids and deleted keys are forgotten", Books::everyIdAndDeletionIsForgotten)
+        .reachesMark("forgot an id")
+        .search(Search.deep(STORMY, 50, 400));
   }
 
   private static Check escrow() {

@@ -101,7 +101,7 @@ final class Followers {
         () -> {
           requireNoSplit(kinOf(founder, chart.groups()));
           int kept = Settings.GENERATIONS_KEPT;
-          var aging = new ShardModel.Aging(kept, Integer.MAX_VALUE);
+          var aging = new ShardModel.Aging(kept, Integer.MAX_VALUE, true);
           var model = new ShardModel(config.shardMap(), founder, aging, storage);
           for (Group shard : kinOf(founder, chart.shards()).toList()) {
             Span slots = shard.share().orElseThrow().slots();

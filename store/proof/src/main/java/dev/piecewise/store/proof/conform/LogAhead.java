@@ -126,7 +126,8 @@ final class LogAhead {
         break;
       }
       for (int place = commit.given(); place < commit.changes().size(); place++) {
-        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, Stored.Cast _)
+        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, var value)
+            && Stored.unlabelled(value) instanceof Stored.Cast
             && RowKeys.attemptIn(row).equals(write.attempt())) {
           return upTo(commits, commit.number(), place + 1);
         }

@@ -100,6 +100,8 @@ final class ShardGuide implements Guide<ShardModel> {
 
   private void logged(int shard, Disk.Change change, Steering<ShardModel> lineage) {
     switch (change) {
+      case Disk.Put(Bytes row, Stored.Labelled labelled) ->
+          logged(shard, new Disk.Put(row, labelled.vote()), lineage);
       case Disk.Put(Bytes row, Stored.Cast(Vote vote)) when !(vote instanceof Vote.Refused) ->
           voted(shard, RowKeys.attemptIn(row), vote, lineage);
       case Disk.Put(Bytes row, Stored.Abridged()) ->
@@ -175,14 +177,13 @@ final class ShardGuide implements Guide<ShardModel> {
           tell(to, new PartName(attempt, slot), stance == Fellow.Stance.NO, null, lineage);
       case Shard.Forgotten(Attempt attempt, int slot) -> {
         var part = new PartName(attempt, slot);
-        String tell = ", and tell " + to + " about " + part;
-        if (!lineage.tryTo(Move.of("lose the results" + tell, attempt))) {
-          lineage.take(Move.of("forget" + tell, attempt));
+        if (!lineage.tryTo(
+            Move.of("lose the results, and tell " + to + " about " + part, attempt))) {
+          explainForgotten(to, part, lineage);
         }
       }
       case Fellow.Forgotten(Attempt attempt, int slot) ->
-          lineage.take(
-              Move.of("forget, and tell " + to + " about " + new PartName(attempt, slot), attempt));
+          explainForgotten(to, new PartName(attempt, slot), lineage);
       case Shard.Keys page when !queries.has(page.attempt()) ->
           queries.requireNotGivenUp(page.attempt());
       case Shard.Counted count when !queries.has(count.attempt()) ->
@@ -193,7 +194,16 @@ final class ShardGuide implements Guide<ShardModel> {
       case Shard.LatestBirth(long millis) ->
           lineage.take(Move.of("tell " + to + " of a birth", to).choosing(millis));
       case Shard.Hint hint -> lineage.take(Move.of("mislead " + to, to).choosing(hint));
-      case Fellow.Resolve resolve -> explainResolve(sent, resolve, lineage);
+      case Fellow.Resolve resolve -> explainResolve(sent, resolve, " anyhow", lineage);
+      case Fellow.Appeal appeal -> explainResolve(sent, appeal.resolve(), " on appeal", lineage);
+      case Fellow.Canvass(long below, int slot, var asker) ->
+          lineage.take(
+              Move.of("canvass")
+                  .choosing(shardOf(asker), slot, below, asker.node(), shardOf(to), to.node()));
+      case Fellow.Clear(Span slots, long from, long below) ->
+          lineage.take(
+              Move.of("tell " + to + " that " + slots + " is clear below " + below, below)
+                  .choosing(from));
       case Fellow.Seal(long below, int slot, var asker) ->
           lineage.take(
               Move.of("ask for a seal")
@@ -222,14 +232,21 @@ final class ShardGuide implements Guide<ShardModel> {
             .choosing(vote == Vote.Refused.BUSY));
   }
 
+  private static void explainForgotten(Ref<?> asker, PartName part, Steering<ShardModel> lineage) {
+    String tell = ", and tell " + asker + " about " + part;
+    if (!lineage.tryTo(Move.of("thin" + tell, part.attempt()))) {
+      lineage.take(Move.of("forget" + tell, part.attempt()));
+    }
+  }
+
   private static void explainResolve(
-      Entry sent, Fellow.Resolve resolve, Steering<ShardModel> lineage) {
+      Entry sent, Fellow.Resolve resolve, String manner, Steering<ShardModel> lineage) {
     Ref<?> asker = resolve.asker();
     Object[] choices = {
       shardOf(asker), asker.node(), resolve.insists(), shardOf(sent.to()), sent.to().node()
     };
     for (Shard.Prepare own : lineage.model().preparesOf(resolve.attempt())) {
-      String name = "resolve " + nameOf(own) + " by slot " + resolve.slot() + " anyhow";
+      String name = "resolve " + nameOf(own) + " by slot " + resolve.slot() + manner;
       if (lineage.tryTo(Move.of(name, resolve.attempt(), resolve.slot()).choosing(choices))) {
         return;
       }

@@ -42,7 +42,7 @@ final class ShardRows {
 
   void add(Disk.Row row) {
     Contents contents = model.contents();
-    switch (row.value()) {
+    switch (Stored.unlabelled(row.value())) {
       case Stored.Data(Cell cell) when isOwn(row) -> {
         // A large value and its outline may come in either order.
         Bytes key = RowKeys.keyIn(row.key());

@@ -21,6 +21,9 @@ final class Ballot {
   /** Null until it arrives. */
   Shard.Prepare prepare;
 
+  /** The slots of all the parts, or null until an appeal names them. */
+  List<Integer> appealed;
+
   /** Whether someone has asked for a refusal. */
   boolean challenged;
 
@@ -90,7 +93,7 @@ final class Ballot {
   }
 
   /** A shard may ask even after a decision, since a leader that dies takes its decisions along. */
-  void offerResolution(Actions actions, boolean held, Lineage lineage) {
+  void offerResolution(Actions actions, boolean held, boolean appeals, Lineage lineage) {
     if (vote == null || vote instanceof Vote.No || prepare == null) {
       return;
     }
@@ -99,7 +102,10 @@ final class Ballot {
         String name = "resolve " + name() + " by slot " + other;
         boolean needed = held && !fellows.containsKey(other);
         Steps.willIf(needed, actions, name, context -> resolve(other, lineage, context));
-        actions.mishap(name + " anyhow", context -> resolveAnyhow(other, lineage, context));
+        actions.mishap(name + " anyhow", context -> resolveAnyhow(other, false, lineage, context));
+        if (appeals) {
+          actions.mishap(name + " on appeal", it -> resolveAnyhow(other, true, lineage, it));
+        }
       }
     }
   }
@@ -111,11 +117,12 @@ final class Ballot {
   }
 
   /** Any shard that has inherited the part may ask, by any map. */
-  private void resolveAnyhow(int other, Lineage lineage, ModelContext context) {
+  private void resolveAnyhow(int other, boolean appeals, Lineage lineage, ModelContext context) {
     int shard = lineage.anyOwner(context).shard;
     Ref<Fellow.Message> asker = lineage.atlas.replica(shard, context);
     var resolve = new Fellow.Resolve(attempt, other, context.chooseBoolean(), asker);
-    lineage.send(lineage.atlas.anyOwner(other, context), resolve, context);
+    Fellow.Message question = appeals ? new Fellow.Appeal(resolve, prepare.slots()) : resolve;
+    lineage.send(lineage.atlas.anyOwner(other, context), question, context);
   }
 
   /** Puts references in some fixed order. */

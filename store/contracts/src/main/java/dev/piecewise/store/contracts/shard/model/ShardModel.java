@@ -53,13 +53,19 @@ public final class ShardModel implements SharedModel<Object> {
    * How far time may go.
    *
    * @param lastGeneration 0 if time stands still, so that no id is ever forgotten
+   * @param thins whether an outage may last so long that votes are deleted one by one
    */
-  public record Aging(int generationsKept, int lastGeneration) {
+  public record Aging(int generationsKept, int lastGeneration, boolean thins) {
     public static final Aging NONE = new Aging(0, 0);
+
+    public Aging(int generationsKept, int lastGeneration) {
+      this(generationsKept, lastGeneration, false);
+    }
   }
 
   private final Lineage lineage;
   private final int lastGeneration;
+  private final boolean thins;
 
   /** By attempt, and then by slot. */
   private final Shelf<Attempt, SortedMap<Integer, Ballot>> ballots;
@@ -74,6 +80,7 @@ public final class ShardModel implements SharedModel<Object> {
 
   private final Queries queries = new Queries();
   private final Watermarks watermarks = new Watermarks();
+  private final Clearances clearances = new Clearances();
   private final Hints hints = new Hints();
   private final Contents contents;
   private final List<Past> pasts = new ArrayList<>();
@@ -94,6 +101,7 @@ public final class ShardModel implements SharedModel<Object> {
   public ShardModel(ShardMap map, int shard, Aging aging, Shelves shelves) {
     lineage = new Lineage(map, shard, Judge.first(aging.generationsKept()));
     lastGeneration = aging.lastGeneration();
+    thins = aging.thins();
     ballots = shelves.create();
     contents = new Contents(shelves);
   }
@@ -107,6 +115,7 @@ public final class ShardModel implements SharedModel<Object> {
       Part part = undecided.prepare().part();
       Ballot ballot = ballot(new PartName(undecided.prepare().attempt(), part.slot()));
       ballot.prepare = undecided.prepare();
+      watermarks.saw(ballot.attempt);
       hold(
           ballot.name(),
           new Held(part, undecided.voter(), ballot.vote, ballot.vote instanceof Vote.Yes));
@@ -223,6 +232,16 @@ public final class ShardModel implements SharedModel<Object> {
           }
         }
       }
+      case Fellow.Appeal(var resolve, var slots) -> {
+        take(resolve, member);
+        ballot(new PartName(resolve.attempt(), resolve.slot())).appealed = slots;
+      }
+      case Fellow.Canvass canvass -> {
+        serves(member, IntStream.of(canvass.slot()), canvass.asker());
+        watermarks.saw(canvass.below());
+        clearances.asked(canvass);
+      }
+      case Fellow.Clear clear -> clearances.heard(clear);
       case Fellow.Forgotten _ -> {}
       case Fellow.Seal seal -> {
         serves(member, IntStream.of(seal.slot()), seal.asker());
@@ -242,12 +261,16 @@ public final class ShardModel implements SharedModel<Object> {
         if (castable) {
           actions.will("vote on " + ballot.name(), _ -> cast(ballot));
         }
-        ballot.offerResolution(actions, held.containsKey(ballot.name()), lineage);
+        ballot.offerResolution(actions, held.containsKey(ballot.name()), thins, lineage);
         ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
       }
     }
     queries.offer(actions, lineage, contents);
     watermarks.offer(actions, lineage, this::oldestUndecidedStamp);
+    if (thins) {
+      watermarks.offerToCanvass(actions, lineage);
+      clearances.offer(actions, lineage, watermarks, held.keySet());
+    }
     hints.offer(actions, lineage, watermarks.marks());
     lineage.offer(actions);
     offerAging(actions);
@@ -268,8 +291,24 @@ public final class ShardModel implements SharedModel<Object> {
     }
     if ((held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
         && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
-      actions.mishap("forget, and tell " + about, context -> forget(ballot, asker, context));
+      actions.mishap(
+          "forget, and tell " + about, context -> forget(ballot, lineage.slots, asker, context));
     }
+    if (thins && mayThin(ballot, asker)) {
+      var own = new Span(ballot.slot, ballot.slot);
+      actions.mishap("thin, and tell " + about, context -> forget(ballot, own, asker, context));
+    }
+  }
+
+  /** Only a fellow can be left in doubt for good, and only while its own part is undecided. */
+  private boolean mayThin(Ballot ballot, Ref<?> asker) {
+    if (held.containsKey(ballot.name())) {
+      return false;
+    }
+    return !asker.face().equals(Fellow.SHARD)
+        || (ballot.appealed != null
+            && ballot.appealed.stream()
+                .allMatch(it -> it == ballot.slot || clearances.isClear(ballot.attempt, it)));
   }
 
   private void offerAging(Actions actions) {
@@ -396,8 +435,8 @@ public final class ShardModel implements SharedModel<Object> {
     }
   }
 
-  private void forget(Ballot ballot, Ref<?> asker, ModelContext context) {
-    watermarks.seal(lineage.slots, ballot.attempt.stamp() + 1);
+  private void forget(Ballot ballot, Span sealed, Ref<?> asker, ModelContext context) {
+    watermarks.seal(sealed, ballot.attempt.stamp() + 1);
     ballot.tellForgotten(asker, lineage, context);
     if (asker.face().equals(Shard.CLIENT)) {
       hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));

@@ -43,7 +43,11 @@ final class Watermarks {
   }
 
   void saw(Attempt attempt) {
-    marks.add(attempt.stamp() + 1);
+    saw(attempt.stamp() + 1);
+  }
+
+  void saw(long mark) {
+    marks.add(mark);
   }
 
   void asked(Member member, Fellow.Seal seal) {
@@ -80,7 +84,7 @@ final class Watermarks {
   /** Offers to ask and to answer, given the oldest stamp that is undecided in some slots. */
   void offer(Actions actions, Lineage lineage, Function<Span, Long> oldestStamp) {
     if (!marks.isEmpty() && lineage.atlas.newest().ranges().size() > 1) {
-      actions.mishap("ask for a seal", context -> askForSeal(lineage, context));
+      actions.mishap("ask for a seal", context -> askForSeal(lineage, false, context));
     }
     if (!advised.isEmpty()) {
       offerAdvice(actions, lineage, oldestStamp);
@@ -94,6 +98,12 @@ final class Watermarks {
           }
         }
       }
+    }
+  }
+
+  void offerToCanvass(Actions actions, Lineage lineage) {
+    if (!marks.isEmpty() && lineage.atlas.newest().ranges().size() > 1) {
+      actions.mishap("canvass", context -> askForSeal(lineage, true, context));
     }
   }
 
@@ -134,7 +144,7 @@ final class Watermarks {
   }
 
   /** A shard asks about the last slot of any range but its own. */
-  private void askForSeal(Lineage lineage, ModelContext context) {
+  private void askForSeal(Lineage lineage, boolean canvasses, ModelContext context) {
     Member member = lineage.anyOwner(context);
     List<Integer> slots =
         lineage.atlas.newest().ranges().stream()
@@ -142,9 +152,10 @@ final class Watermarks {
             .filter(slot -> !member.owns(slot))
             .toList();
     int slot = context.choose(slots);
-    var seal =
-        new Fellow.Seal(
-            context.choose(List.copyOf(marks)), slot, lineage.atlas.replica(member.shard, context));
+    long below = context.choose(List.copyOf(marks));
+    Ref<Fellow.Message> asker = lineage.atlas.replica(member.shard, context);
+    Fellow.Message seal =
+        canvasses ? new Fellow.Canvass(below, slot, asker) : new Fellow.Seal(below, slot, asker);
     lineage.send(lineage.atlas.anyOwner(slot, context), seal, context);
   }
 }
