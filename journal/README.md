@@ -65,7 +65,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B37 | [A harmless change was a violation](bug-37-a-harmless-change-was-a-violation.md) | Fixed |
 | B38 | [Bug 38: `replay` constructed any class that a file named](bug-38-crafted-excerpt.md) | Fixed |
 | B39 | [A shard that led but could not commit stopped the healthy ones](bug-39-leader-that-cannot-commit.md) | Fixed |
-| B40 | [While one shard was out, reads filled the disks of the healthy nodes](bug-40-votes-fill-disks.md) | Partly fixed |
+| B40 | [While one shard was out, votes filled the disks of the healthy nodes](bug-40-votes-fill-disks.md) | Fixed |
 | B41 | [Small requests on large values ran a node out of heap](bug-41-node-memory.md) | Fixed |
 | B42 | [200 writers of large values ran a node out of heap](bug-42-large-writers.md) | Fixed |
 | B43 | [After a restart of all nodes, one that lagged runs out of heap](bug-43-laggard-runs-out-of-heap.md) | Open |
@@ -80,7 +80,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B52 | [Idle clients took the descriptors that the disk needs](bug-52-descriptors.md) | Fixed |
 | B53 | [A second passing disk error ended the process](bug-53-second-disk-error.md) | Fixed |
 | B54 | [An `MGET` that was refused kept healthy keys locked](bug-54-refused-read-keeps-locks.md) | Fixed |
-| B55 | [One wrong clock starves a busy key](bug-55-one-wrong-clock-starves-a-key.md) | Open |
+| B55 | [One wrong clock starved a busy key](bug-55-one-wrong-clock-starves-a-key.md) | Fixed |
 | B56 | [A pipeline that was written before it was read hung for ever](bug-56-write-then-read.md) | Fixed |
 | B57 | [A bulk load of fresh ids was shed](bug-57-bulk-load-is-shed.md) | Fixed |
 | B58 | [A coordinator that is added to the description ends all repairs](bug-58-coordinator-added-to-the-description.md) | Open |
@@ -89,13 +89,13 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B61 | [Bug 61: `down` said "Stopped" while a node ran](bug-61-down-left-nodes-running.md) | Fixed |
 | B62 | [A node keeps a route to a child that `recover` rolled back](bug-62-route-to-a-rolled-back-child.md) | Open |
 | B63 | [`status` gives the wrong cure for a fenced process](bug-63-wrong-cure-for-a-fenced-process.md) | Open |
-| B64 | [One cut link keeps a key locked](bug-64-one-cut-link-locks-a-key.md) | Open |
+| B64 | [One cut link kept a key locked](bug-64-one-cut-link-locks-a-key.md) | Fixed |
 | B65 | [Bug 65: errors printed no JSON under `--json`](bug-65-errors-without-json.md) | Fixed |
 | B66 | [Replies that waited for earlier ones ran a node out of heap](bug-66-held-replies.md) | Fixed |
 | B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Open |
 | B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Open |
 | B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Partly fixed |
-| B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Open |
+| B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Partly fixed |
 | B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |
 | B72 | [`client_info()` of redis-py failed](bug-72-client-info.md) | Fixed |
 | B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Open |
@@ -106,4 +106,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B90 | [A copy sorted its queue before the comparator's fields were there](bug-90-comparator-reads-a-later-field.md) | Partly fixed |
 | B91 | [A copy repaired a queue whose keys had changed in place](bug-91-keys-that-change-in-place.md) | Fixed |
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
-| B94 | [Shards go on reading large values for clients that have gone](bug-94-abandoned-large-reads.md) | Open |
+| B94 | [Shards went on reading large values for clients that had gone](bug-94-abandoned-large-reads.md) | Fixed |

@@ -1,21 +1,26 @@
-# While one shard was out, reads filled the disks of the healthy nodes
+# While one shard was out, votes filled the disks of the healthy nodes
 
-This is fixed only in part.
+**How it showed.** With one shard out, `MGET`s across the healthy shards grew every table by a byte for each byte that was read, until disks were full. After a first fix, `GETSET` still did:
+after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. Any other write left a small vote behind.
 
-**How it showed.** With one shard out, `MGET`s across the healthy shards grew every table by a byte for each byte that was read, until disks were full.
+**Cause.** No vote was deleted until every slot had settled, and a vote is stored with the values that it has read.
 
-**Cause.** No vote is deleted until every slot has settled, and a vote was stored with the values that it had read.
+**First fix.** When the coordinator's decision comes, a vote that holds values is rewritten without them (`Decisions.dropResults`). That helps only attempts across shards, and deletes nothing.
 
-**Fix.** When the coordinator's decision comes, a vote that holds values is rewritten without them (`Decisions.dropResults`), in the write that ends
-the attempt. That coordinator asks for them no more, and the shard's model already allowed such a vote to lose its results.
+**Fix.** A vote is needed only by the other parts of its own attempt, so it is now stored with their slots. When [forgetting](forgetting.md) has stalled for six periods, about 35 s, `Thinning` takes over:
 
-**Test.** `ParticipantTest.whatWasReadAcrossShardsIsNotKeptWithItsVote` fails without the fix.
+1. Each period the shard asks all the others itself (`Canvass`), since the dean may be the shard that is out. Each seals, and names the stamps in which it has nothing undecided (`Clear`).
+   One mark would not do: the healthy shards hold attempts in doubt from the moment at which the outage began.
+2. A period later it logs that stretch of stamps with the slots that are not clear, and deletes the votes in it that name none of them.
+3. A vote that is missing in such a stretch may have been deleted, or never cast. The attempt's slots tell which, so a shard that has asked three times in vain names them (`Appeal`).
+   If one of them was not clear, the vote would have been kept, and the answer is a refusal. Otherwise it is `Forgotten`, which decides nothing. One predicate serves both the deleting and the answering.
+4. Both sides of a split hold the attempts that were undecided, and only one owns the slot that names a part. So neither calls those stamps clear.
 
-**Cost.** One more small row in the write that follows a decision.
+**Tests.** `OutageTest`, whose four cases fail without thinning. Its case with a split also fails without step 4, and two cases fail if votes that name a silent slot are deleted.
+The checks `participant.progress.thinned` and `participant.refines-shard.thinned` find that last fault too, and `participant.progress.thinned-split` adds a split.
+The older checks run without `Settings.Upkeep`, so their states and traces are as they were; the coordinator's are not run against a model that thins, whose `Forgotten` they already meet.
+`ParticipantTest.whatWasReadAcrossShardsIsNotKeptWithItsVote` covers the first fix.
+`LargeValuesTest` and `ReconciliationTest` now look inside the new `Stored.Labelled`, or they would have passed without looking at any vote.
 
-**What remains.** Votes are still not deleted while a shard is out, at under 100 bytes for each. A write within one shard that also reads, such as `GETSET`,
-gets no decision, and keeps what it read. A full fix stores each attempt's slots with its vote, and sweeps those that name no unsettled slot under a second
-watermark. That was not tried.
-
-**Review.** An independent review saw the test fail without the fix, which nobody had tried. What remains breaks the promise that a fault costs only time, so the bug stays open.
-`known-issues/run B40` now shows it with `GETSET` in place of `MGET`: after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. With all nodes up, 954 MiB did no harm.
+**Cost.** A few more bytes with each vote, three new messages and three new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
+An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender.

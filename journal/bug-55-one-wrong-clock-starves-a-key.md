@@ -1,12 +1,14 @@
-# B55. One wrong clock starves a busy key
+# B55. One wrong clock starved a busy key
 
-**State: open.** An independent review found it at faa236d.
+**How it showed.** One account was credited 400 times a second, and one node's clock was 2 s off. A `SET` of that key, or an `MGET` across shards, got only `-TRYAGAIN`, even through a
+node whose clock was right. An independent review found it at faa236d.
 
-**How it shows.** One account is credited 400 times a second, and one node's clock is 2 s off. A `SET` of that key, or an `MGET` across shards, gets only `-TRYAGAIN`, even through a
-node whose clock is right.
+**Cause.** A transaction's age was its coordinator's wall clock, and a newcomer passes every waiter that is younger. A waiter is refused after 500 ms, and its resend is born again.
 
-**Cause.** A transaction's age is its coordinator's wall clock, and a newcomer passes every waiter that is younger. A waiter is refused after 500 ms, and its resend is born again.
+**Fix.** Ages follow the fastest clock. A leader remembers the latest birth that it has seen, and tells it (`Shard.LatestBirth`) to the coordinator of any prepare that was born over 100 ms earlier.
+The coordinator adds the difference to its clock from then on, for ages only. So newcomers pass a waiter for 100 ms and one round trip at most.
+A floor in place of the difference would give all transactions one birth until the clock had reached it. Letting an overdue waiter go first on one shard was rejected, since deadlocks are broken by an order that all shards share.
 
-**The test.** `known-issues/run B55` runs [one-wrong-clock-starves-a-key.py](../known-issues/scripts/one-wrong-clock-starves-a-key.py), which is expected to fail.
+**Tests.** `HotKeysTest.addsFromAClockThatLagsDoNotStarveASnapshot` and `CoordinatorTest.agesFollowTheFastestClockThatAShardHasSeen`. Each fails without its side of the fix.
 
-**The fix left to try.** Make ages a hybrid logical clock. A shard returns the latest birth time that it has seen with each vote, and a coordinator never gives out an earlier one.
+**Cost.** One small message for each prepare that is over 100 ms older than the youngest on its shard, which also happens to late retries when clocks are right.

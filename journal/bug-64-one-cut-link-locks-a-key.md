@@ -1,11 +1,13 @@
-# B64. One cut link keeps a key locked
+# B64. One cut link kept a key locked
 
-**State: open.** An independent review found it at faa236d.
+**How it showed.** Two leaders lost each other, and both still reached a third node. A transfer between their shards stayed in doubt, and nobody could read its keys until the link was back.
+An independent review found it at faa236d.
 
-**How it shows.** Two leaders lose each other, and both still reach a third node. A transfer between their shards stays in doubt, and nobody can read its keys until the link is back.
+**Cause.** Only a leader asked about a vote, only a leader answered, and only straight to the asker.
 
-**Cause.** Only a leader answers another shard's question about a vote, and only straight to the asker. A follower drops the question.
+**Fix.** After three questions in vain, about 0.4 s, a leader also has its own followers ask, and they pass the answers back (`Relay`). An answer is a durable fact, and the shard's model already let any replica ask.
+The questions by which votes are forgotten take the same way once forgetting has stalled. A follower keeps no state for this, and an answer is passed on only once, so none can circle.
 
-**The test.** `known-issues/run B64` runs [one-cut-link-locks-a-key.py](../known-issues/scripts/one-cut-link-locks-a-key.py), which is expected to fail.
+**Test.** `CutLinkTest`. Both cases fail without the relay.
 
-**The fix left to try.** Let a follower pass a repeated question on to its leader, and the answer back. Votes are durable facts, so they may be relayed.
+**Cost.** While an attempt stays in doubt, each further question takes 11 messages between shards of three replicas, and not 3. A shard with a single replica has no follower to ask through.

@@ -33,4 +33,4 @@ The old way had one bad spell, at 105 s, which fits its third round; but its fir
 Neither run fell behind at 30 s. By then saves were cheaper, a log's trimming had turned out to cost little (read, not measured), and reads no longer drained hot keys. So the likeliest story is that any small burst
 tipped over a system that was already near collapse.
 
-**Still true:** one shard without a majority keeps every shard's votes on disk until it is back. No client waits for that.
+One shard without a majority stalls all this until it is back. The others then [delete the votes that it cannot need](bug-40-votes-fill-disks.md).
