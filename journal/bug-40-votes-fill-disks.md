@@ -22,5 +22,8 @@ The older checks run without `Settings.Upkeep`, so their states and traces are a
 `ParticipantTest.whatWasReadAcrossShardsIsNotKeptWithItsVote` covers the first fix.
 `LargeValuesTest` and `ReconciliationTest` now look inside the new `Stored.Labelled`, or they would have passed without looking at any vote.
 
+**On real processes.** The script wrote and read back 951 MiB during the outage, and the disks of 750 MiB levelled off, with a peak of 632 MiB. In another run, recorded, a shard was out for over 90 s under transfers,
+with one clock 2 s ahead and a healthy node restarted. About 23,000 votes were thinned, every attempt in doubt was decided afterwards, money was conserved, and `conform` explained the whole recording.
+
 **Cost.** A few more bytes with each vote, three new messages and three new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
 An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender.

@@ -13,6 +13,7 @@ The seals had to go on as well, or ids would have been forgotten while old copie
 Once a copy has sent 16 parcels, the leader does not hand the lead back until the split ends (`KeepLead`). A move still changes the leader.
 
 **Tests.** `ElectionsTest`, and `GuestElectionTest.theLeadIsNotHandedBackWhileTheClientKeepsIt`. Every case fails without its fix. `participant.progress.stepped` checks the steps under crashes.
+With the pauses of the first report, the split now ended after 13 s, and the id was forgotten after 62 s, against 54 s on the undisturbed shard.
 
 **Cost.** Some 50 small writes in a leader's first hour. The time of a step that is cut short is lost, so elections still lengthen the keeping of ids: twofold at worst, while reigns last half a second or more.
 A shard that is being split stays with the leader that it has.

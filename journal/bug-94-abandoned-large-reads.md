@@ -10,6 +10,7 @@ about a read of one shard. Work that was called off was still fetched if it was 
 The queue is bounded by time and not by bytes, since how many bytes are too many depends on the disk and on the node's other shards.
 
 **Tests.** `LargeValuesTest.aBacklogOfLargeReadsIsRefusedWithinSecondsAndKeepsNobodyOut` and `nothingIsFetchedForAnAttemptThatWasCalledOff`. Both fail without the fix.
+In one run of the script, the `MGET` was answered 1 s after the readers had gone.
 
 **Cost.** A request that would have been served after 2 to 4 s in that queue now gets `-TRYAGAIN`.
 
