@@ -7,7 +7,7 @@ after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. An
 
 **First fix.** When the coordinator's decision comes, a vote that holds values is rewritten without them (`Decisions.dropResults`). That helps only attempts across shards, and deletes nothing.
 
-**Fix.** A vote is needed only by the other parts of its own attempt, so it is now stored with their slots. When [forgetting](forgetting.md) has stalled for six periods, about 35 s, `Thinning` takes over:
+**Fix.** A vote is needed only by the other parts of its own attempt, whose slots are stored with it. When [forgetting](forgetting.md) has stalled for six periods, about 35 s, `Thinning` takes over:
 
 1. Each period the shard asks all the others itself (`Canvass`), since the dean may be the shard that is out. Each seals, and names the stamps in which it has nothing undecided (`Clear`).
    One mark would not do: the healthy shards hold attempts in doubt from the moment at which the outage began.
@@ -20,10 +20,9 @@ after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. An
 The checks `participant.progress.thinned` and `participant.refines-shard.thinned` find that last fault too, and `participant.progress.thinned-split` adds a split.
 The older checks run without `Settings.Upkeep`, so their states and traces are as they were; the coordinator's are not run against a model that thins, whose `Forgotten` they already meet.
 `ParticipantTest.whatWasReadAcrossShardsIsNotKeptWithItsVote` covers the first fix.
-`LargeValuesTest` and `ReconciliationTest` now look inside the new `Stored.Labelled`, or they would have passed without looking at any vote.
 
 **On real processes.** The script wrote and read back 951 MiB during the outage, and the disks of 750 MiB levelled off, with a peak of 632 MiB. In another run, recorded, a shard was out for over 90 s under transfers,
 with one clock 2 s ahead and a healthy node restarted. About 23,000 votes were thinned, every attempt in doubt was decided afterwards, money was conserved, and `conform` explained the whole recording.
 
-**Cost.** A few more bytes with each vote, three new messages and three new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
+**Cost.** Three new messages and two new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
 An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender.

@@ -6,10 +6,10 @@ node whose clock was right. An independent review found it at faa236d.
 **Cause.** A transaction's age was its coordinator's wall clock, and a newcomer passes every waiter that is younger. A waiter is refused after 500 ms, and its resend is born again.
 
 **Fix.** Ages follow the fastest clock. A leader remembers the latest birth that it has seen, and tells it (`Shard.LatestBirth`) to the coordinator of any prepare that was born over 100 ms earlier.
-The coordinator adds the difference to its clock from then on, for ages only. So newcomers pass a waiter for 100 ms and one round trip at most.
+The coordinator adds the difference to its clock from then on, for ages only. So newcomers pass a waiter for about 200 ms and one round trip at most.
 A floor in place of the difference would give all transactions one birth until the clock had reached it. Letting an overdue waiter go first on one shard was rejected, since deadlocks are broken by an order that all shards share.
 
 **Tests.** `HotKeysTest.addsFromAClockThatLagsDoNotStarveASnapshot` and `CoordinatorTest.agesFollowTheFastestClockThatAShardHasSeen`. Each fails without its side of the fix.
 The script now has every `SET` and `MGET` served within 50 ms, with the clock behind or ahead.
 
-**Cost.** One small message for each prepare that is over 100 ms older than the youngest on its shard, which also happens to late retries when clocks are right.
+**Cost.** At most one small message from each shard to each coordinator in 100 ms. Late retries cause it too, when clocks are right.

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
@@ -209,6 +210,12 @@ public final class Node implements AutoCloseable {
     return result;
   }
 
+  /** The same look, at a machine and its disk. */
+  public <T, R> CompletableFuture<R> inspectDisk(
+      Ref<?> machine, Class<T> type, BiFunction<? super T, Disk, ? extends R> reader) {
+    return inspect(machine, type, found -> reader.apply(found, running(machine).disk()));
+  }
+
   /**
    * The same look, at once, for a caller that is on the machine's own thread, as a client's socket
    * is. Empty on any other thread, and if no machine of this type runs there.
@@ -240,6 +247,11 @@ public final class Node implements AutoCloseable {
   /** Whether every checksum in the folder has been seen to hold since the start. */
   public boolean isVerified() {
     return folder.isVerified();
+  }
+
+  /** A random number that its folder keeps across restarts, and a copy of its files does not. */
+  public long place() {
+    return folder.place();
   }
 
   /** See {@link NodeSettings#replicated}. */

@@ -1,9 +1,11 @@
 package dev.piecewise.cli.cluster;
 
+import static dev.piecewise.cli.cluster.ReplicaCondition.COPIED_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.COPYING;
 import static dev.piecewise.cli.cluster.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.DOWN;
+import static dev.piecewise.cli.cluster.ReplicaCondition.FENCED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
@@ -11,6 +13,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.RESTARTED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
+import dev.piecewise.store.server.node.Atlas;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,6 +37,15 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
         causes.isEmpty() ? "Its replicas all run, but have elected no leader." : describe(causes);
     int voters = members.size() - among(causes, REMOVED).size();
     return new Diagnosis(causes, reason, cureForOutage(causes, voters));
+  }
+
+  /** The same causes, where no node that answers has a topology. */
+  Diagnosis withoutTopology() {
+    return new Diagnosis(
+        causes,
+        "No node that answers has a topology, so none can start a replica.",
+        "Start every node. If that does not help within a minute, run `recover --accept-data-loss`,"
+            + " which reads the topology from the directory.");
   }
 
   /** For a group that serves with fewer sound replicas than the number that it should have. */
@@ -90,6 +102,22 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
             .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
   }
 
+  /** While the directory is out, the nodes that answer may all have an old topology, or none. */
+  Diagnosis withUnconfirmedTopology() {
+    String caution =
+        " Before any `recover`, start every node that still has its disk, even one that is not"
+            + " listed here: the data may have moved to nodes that these do not know of.";
+    return cure.contains("`recover") ? new Diagnosis(causes, reason, cure + caution) : this;
+  }
+
+  /** The same, as the diagnosis of the shard that is being split. */
+  Diagnosis ofChild(Atlas.Child child) {
+    String lead =
+        "Its slots from %d up may have been handed to shard %d, on %s, which has no quorum. "
+            .formatted(child.first(), child.id(), name(child.replicas()));
+    return new Diagnosis(causes, lead + reason, cure);
+  }
+
   /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
   private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
     if (causes.containsKey(UNREACHED)) {
@@ -104,8 +132,18 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     if (causes.containsKey(DISK_HUNG)) {
       steps.add("get the disk working on " + name(causes.get(DISK_HUNG)));
     }
+    if (causes.containsKey(FENCED)) {
+      steps.add(
+          "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
+    }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    if (2 * among(causes, NO_LOG).size() > voters) {
+    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG).size() > voters;
+    if (logsLost && causes.containsKey(COPIED_LOG)) {
+      return ("A copy may be out of date, and its original may still run. Start %s on the original"
+              + " folder and address. Or make sure that no original ever runs again, start"
+              + " every other node, and run `recover --accept-data-loss`.")
+          .formatted(name(causes.get(COPIED_LOG)));
+    } else if (logsLost) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
     // Restarted members need every one of their fellows, so one that lacks writes may stop them.
@@ -116,13 +154,19 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           + " reach each other, no replica has every confirmed write: put back the latest"
           + " copy of a log or table that was lost, or if there is none, run `recover"
           + " --accept-data-loss`.";
+    } else if (steps.isEmpty()
+        && causes.containsKey(RESTARTED)
+        && !among(causes, NO_LOG, COPIED_LOG).isEmpty()) {
+      return "Wait for an election. If none succeeds, check the network between its nodes, and that"
+          + " no node runs on a folder that another has since replaced.";
     } else if (steps.isEmpty()) {
       return "Wait for an election. If none succeeds, check the network between its nodes.";
     }
     List<Integer> lost = among(causes, DOWN, DISK_HUNG);
     String safeWay = capitalized(String.join(" and ", steps));
     if (lost.isEmpty()) {
-      return safeWay + ", or if there is none, run `recover --accept-data-loss`.";
+      return safeWay
+          + (logsLost ? ", or if there is none, run `recover --accept-data-loss`." : ".");
     } else if (lost.size() == voters) {
       return safeWay + ". No other node has its data.";
     }

@@ -3,7 +3,10 @@ package dev.piecewise.cli.cluster;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.node.NodeReport.Replica;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** What is wrong with one member of a group, if anything. The gravest come first. */
@@ -16,6 +19,7 @@ public enum ReplicaCondition {
   DISK_HUNG("waiting for a disk that hangs"),
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
+  COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
@@ -32,8 +36,10 @@ public enum ReplicaCondition {
     this.phrase = phrase;
   }
 
-  /** Judges the replica on a node that has answered, beside that of the group's leader. */
-  static ReplicaCondition of(NodeReport node, Optional<Replica> copy, Optional<Replica> leader) {
+  /** Judges the replica on a node that has answered, beside its fellows and their leader. */
+  static ReplicaCondition of(
+      NodeReport node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
+    Optional<Replica> copy = Optional.ofNullable(byNode.get(node.id()));
     if (node.diskHung()) {
       return DISK_HUNG;
     } else if (copy.isEmpty()) {
@@ -41,13 +47,17 @@ public enum ReplicaCondition {
     }
     return switch (copy.get().state()) {
       case NO_LOG -> NO_LOG;
+      case COPIED_LOG -> COPIED_LOG;
       case OLD_LOG -> OLD_LOG;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;
-      case CAUGHT_UP ->
-          leader
-              .map(it -> copy.get().isFencedBy(it, node.id()) ? FENCED : beside(it, copy.get()))
-              .orElse(WELL);
+      case CAUGHT_UP -> {
+        // Without a leader, any fellow that knows of a later process refuses this one's votes.
+        Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();
+        yield judges.stream().anyMatch(it -> copy.get().isFencedBy(it, node.id()))
+            ? FENCED
+            : leader.map(it -> beside(it, copy.get())).orElse(WELL);
+      }
     };
   }
 

@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
+import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.List;
@@ -35,8 +36,26 @@ class SurvivingReplicasTest {
   void aReplicaInTheMiddleOfACopyIsOnlyTheLastResort() {
     var torn =
         new ReplicaLog(
-            0, 0, 1, false, false, false, false, false, false, OLD, List.of(), 1, 9, 0, 7, 7, 20);
-    var hosts = new GroupHosts(0, OLD);
+            0,
+            0,
+            1,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            OLD,
+            List.of(),
+            1,
+            9,
+            0,
+            7,
+            7,
+            20,
+            History.NONE,
+            null);
+    var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
     assertThat(alone.best()).contains(torn);
@@ -51,13 +70,48 @@ class SurvivingReplicasTest {
   void aTableGoesBeforeALongerLogThatItContradicts() {
     var deposed =
         new ReplicaLog(
-            0, 0, 1, false, false, true, true, true, false, OLD, List.of(), 1, 25, 0, 23, 3, 0);
+            0,
+            0,
+            1,
+            false,
+            false,
+            true,
+            true,
+            true,
+            false,
+            OLD,
+            List.of(),
+            1,
+            25,
+            0,
+            23,
+            3,
+            0,
+            History.NONE,
+            null);
     var table =
         new ReplicaLog(
-            0, 1, 0, false, false, false, true, false, false, List.of(), List.of(), 0, 0, 0, 0, 5,
-            0);
+            0,
+            1,
+            0,
+            false,
+            false,
+            false,
+            true,
+            false,
+            false,
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            5,
+            0,
+            History.NONE,
+            null);
 
-    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(deposed, table)).best())
+    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
   }
 
@@ -81,22 +135,44 @@ class SurvivingReplicasTest {
             0,
             5,
             5,
-            0);
+            0,
+            History.NONE,
+            null);
 
-    assertThat(new SurvivingReplicas(new GroupHosts(0, OLD), List.of(alone)).mayRecoverByItself())
+    assertThat(
+            new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
+                .mayRecoverByItself())
         .isFalse();
   }
 
   /** Only node 0 has the latest entry, which names these members. */
   private static SurvivingReplicas survivors(List<Integer> voters, List<Integer> outgoing) {
     return new SurvivingReplicas(
-        new GroupHosts(0, List.of(0, 1, 2, 3, 4)),
+        new GroupHosts(0, List.of(0, 1, 2, 3, 4), null),
         Stream.of(log(0, 9, voters, outgoing), log(1, 8, OLD, List.of()), log(2, 8, OLD, List.of()))
             .toList());
   }
 
   private static ReplicaLog log(int node, long last, List<Integer> voters, List<Integer> outgoing) {
     return new ReplicaLog(
-        0, node, 1, false, false, true, false, false, false, voters, outgoing, 1, last, 0, 5, 5, 0);
+        0,
+        node,
+        1,
+        false,
+        false,
+        true,
+        false,
+        false,
+        false,
+        voters,
+        outgoing,
+        1,
+        last,
+        0,
+        5,
+        5,
+        0,
+        History.NONE,
+        null);
   }
 }

@@ -90,6 +90,22 @@ class CoordinatorTest {
   }
 
   @Test
+  void aRouteThatTheNextTopologyLacksIsDroppedButNewerNodesAreKept() {
+    ShardMap topology = rig.coordinator.map();
+    var moved = new ShardMap.Owner(1, List.of(3, 4, 9), 2);
+    rig.tell(
+        new Shard.Rerouted(
+            new ShardMap.Range(1, 8191, new ShardMap.Owner(2, List.of(6, 7, 8), 1), 1)));
+    rig.tell(new Shard.Relocated(moved));
+
+    rig.tell(topology);
+    rig.ask(TRANSFER);
+
+    assertThat(rig.nodesSent(Shard.Prepare.class)).containsExactly(0, 3);
+    assertThat(rig.coordinator.map()).isEqualTo(topology.with(moved));
+  }
+
+  @Test
   void aReplicaThatWasLeftBehindShowsTheWayToTheNewOnes() {
     rig.ask(TRANSFER);
     rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
@@ -332,12 +348,12 @@ class CoordinatorTest {
 
     rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
     rig.pass(5);
-    vote(0, Vote.Refused.CONFLICT);
+    refuseClaim();
     assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
     assertThat(rig.sent).hasSize(1);
   }
 
-  /** The seal on old stamps does not stop it if this clock is ahead of those that write. */
+  /** A resend names the shard's latest generation, so the shard would take it. */
   @ParameterizedTest
   @ValueSource(strings = {"a new leader", "a split", "silence"})
   void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
@@ -359,10 +375,38 @@ class CoordinatorTest {
         }
       }
     }
-    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Dated.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
-    vote(0, Vote.Refused.CONFLICT);
+    refuseClaim();
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  @Test
+  void aClaimNamesTheGenerationThatItsOwnShardLastToldOf() {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(1_000));
+    rig.tell(new Shard.Aged(0, 9));
+    rig.tell(new Shard.Aged(0, 7));
+    rig.tell(new Shard.Aged(1, 8));
+    refuseClaim();
+    Shard.Read lookup = rig.sent(Shard.Read.class).getLast();
+    rig.tell(new Shard.Voted(lookup.attempt(), lookup.part().slot(), new Vote.Yes(List.of())));
+    assertThat(rig.sent(Shard.Dated.class)).map(Shard.Dated::generation).containsExactly(0L, 7L);
+  }
+
+  /** As when a clock that was ahead is corrected just as its machine wakes. */
+  @Test
+  void aClockThatIsSetBackDoesNotMakeATransactionYounger() {
+    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.pass(5);
+    rig.stepClock(-5);
+    refuseClaim();
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  private void refuseClaim() {
+    Shard.Prepare prepare = rig.sent(Shard.Dated.class).getLast().prepare();
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
   }
 
   private static Command.RunOnce once(long untilMillis) {

@@ -16,6 +16,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,11 @@ final class Reign {
   private boolean batchesDue;
   private boolean patrolDue;
   private long latestBirthMillis = Long.MIN_VALUE;
+
+  /** Who has been told of a birth since this one. In a backlog, every prepare is old. */
+  private final Set<Ref<Shard.Reply>> toldOfBirth = new HashSet<>();
+
+  private long toldBirthMillis = Long.MIN_VALUE;
 
   Reign(Desk desk, Settings settings) {
     this.desk = desk;
@@ -109,10 +115,6 @@ final class Reign {
     }
   }
 
-  List<Reconciliation.Orphan> undecidedAttempts() {
-    return isServing() ? decisions.describeAll() : List.of();
-  }
-
   Optional<Span> servedSlots() {
     return isServing() ? Optional.of(desk.estate.slots()) : Optional.empty();
   }
@@ -135,6 +137,10 @@ final class Reign {
       case Shard.Prepare prepare -> {
         compareBirth(prepare, context);
         admit(Ticket.of(prepare), context);
+      }
+      case Shard.Dated dated -> {
+        compareBirth(dated.prepare(), context);
+        admit(Ticket.of(dated), context);
       }
       case Shard.Read read -> admit(Ticket.of(read), context);
       case Shard.Expire expire -> {
@@ -322,7 +328,11 @@ final class Reign {
     if (prepare.slots().size() > 1) {
       long born = prepare.age().bornMillis();
       latestBirthMillis = Math.max(latestBirthMillis, born);
-      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS) {
+      if (latestBirthMillis > toldBirthMillis + Age.TOLERANCE_MILLIS) {
+        toldBirthMillis = latestBirthMillis;
+        toldOfBirth.clear();
+      }
+      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS && toldOfBirth.add(prepare.client())) {
         context.send(prepare.client(), new Shard.LatestBirth(latestBirthMillis));
       }
     }

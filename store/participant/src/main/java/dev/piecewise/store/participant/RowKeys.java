@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
  * s name           Watermarks, Generation, and the progress of aging, forgetting and thinning
  * u seat           Undecided
- * v stamp attempt  Cast or Abridged, perhaps Labelled
+ * v stamp attempt  Cast or Abridged
  * </pre>
  */
 public final class RowKeys {

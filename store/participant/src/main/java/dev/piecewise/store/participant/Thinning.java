@@ -7,7 +7,6 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -177,11 +176,11 @@ final class Thinning {
     }
   }
 
-  /** The seal stands for a refusal. */
+  /** A vote without slots is needed by no other shard, or is a no, for which the seal stands. */
   private boolean isNeedless(Attempt attempt, Object vote) {
     return switch (vote) {
-      case Stored.Labelled labelled -> mayHaveDeleted(attempt, labelled.slots());
-      case Stored.Cast(Vote.Refused _) -> stretchOf(attempt).isPresent();
+      case Stored.Cast(_, var slots) -> mayHaveDeleted(attempt, slots);
+      case Stored.Abridged(var slots) -> mayHaveDeleted(attempt, slots);
       default -> false;
     };
   }

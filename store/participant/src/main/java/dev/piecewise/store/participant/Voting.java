@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 
 /** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
 final class Voting {
+  private final int shard;
   private final Workspace workspace;
   private final Outbox outbox;
   private final Estate estate;
@@ -28,7 +30,6 @@ final class Voting {
   private final Bodies bodies;
   private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
-  private final boolean labelsVotes;
   private final SortedMap<Attempt, Ticket> waiting = new TreeMap<>();
 
   /** The attempts whose rows are being loaded, and whose answers are still wanted. */
@@ -36,6 +37,7 @@ final class Voting {
 
   Voting(
       Desk desk, Decisions decisions, Forgetting forgetting, Thinning thinning, Settings settings) {
+    shard = desk.shard;
     workspace = desk.workspace;
     outbox = desk.outbox;
     estate = desk.estate;
@@ -47,7 +49,6 @@ final class Voting {
     this.decisions = decisions;
     this.forgetting = forgetting;
     this.thinning = thinning;
-    labelsVotes = settings.upkeep().isPresent();
     patrolsBeforeRefusing = settings.patience().beforeRefusing();
     loggedResultBytes = settings.limits().loggedResultBytes();
   }
@@ -73,6 +74,9 @@ final class Voting {
       turnAway(ticket, context);
     } else if (!wanted || answeredFromRecord(ticket, context)) {
       admission.finish(ticket);
+    } else if (hasAnotherPartHere(ticket)) {
+      context.mark("refused an attempt from an undone split");
+      refuse(ticket, Vote.Refused.CONFLICT, context);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
     } else if (locks.isClaimed(ticket)) {
@@ -170,6 +174,16 @@ final class Voting {
     }
   }
 
+  /** Only after a forced recovery has undone a split. One vote would then pass for both parts. */
+  private boolean hasAnotherPartHere(Ticket ticket) {
+    for (int slot : ticket.slots) {
+      if (slot != ticket.part.slot() && estate.owns(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isStray(Ticket ticket) {
     return ticket.slotOutside(estate.slots()).isPresent();
   }
@@ -200,6 +214,12 @@ final class Voting {
       refuse(ticket, Vote.Refused.BUSY, context);
       return;
     }
+    if (isOutdated(ticket)) {
+      context.mark("refused a claim of another generation");
+      outbox.sendOnceDurable(ticket.client, new Shard.Aged(shard, keyspace.judge().generation()));
+      refuse(ticket, Vote.Refused.CONFLICT, context);
+      return;
+    }
     Vote vote = keyspace.vote(ticket.part);
     if (ticket.isRead()) {
       answerRead(ticket, vote);
@@ -208,9 +228,11 @@ final class Voting {
     if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
       context.mark("abridged a vote");
       ticket.unabridged = vote;
-      logWithSlots(ticket, new Stored.Abridged());
+      log(ticket.attempt, new Stored.Abridged(ticket.slots));
+    } else if (ticket.spansShards() && !(vote instanceof Vote.No)) {
+      log(ticket.attempt, new Stored.Cast(vote, ticket.slots));
     } else {
-      logWithSlots(ticket, new Stored.Cast(vote));
+      cast(ticket.attempt, vote);
     }
     if (ticket.spansShards() && !(vote instanceof Vote.No)) {
       telling.add(ticket, voted(ticket, vote));
@@ -227,6 +249,15 @@ final class Voting {
       admission.finish(ticket);
     }
     outbox.endOfStep(context);
+  }
+
+  /**
+   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
+   * that only as a generation begins, and nobody can name a generation before it has begun.
+   */
+  private boolean isOutdated(Ticket ticket) {
+    Judge judge = keyspace.judge();
+    return judge.mayForget(0) && ticket.generation.orElse(judge.generation()) != judge.generation();
   }
 
   /** Large results leave in their turn, since that is what paces {@link Bodies}. */
@@ -250,12 +281,8 @@ final class Voting {
     admission.finish(ticket);
   }
 
-  private void cast(Attempt attempt, Vote.Refused refusal) {
-    log(attempt, new Stored.Cast(refusal));
-  }
-
-  private void logWithSlots(Ticket ticket, Stored vote) {
-    log(ticket.attempt, labelsVotes ? new Stored.Labelled(vote, ticket.slots) : vote);
+  private void cast(Attempt attempt, Vote vote) {
+    log(attempt, new Stored.Cast(vote, List.of()));
   }
 
   private void log(Attempt attempt, Stored vote) {
@@ -270,7 +297,7 @@ final class Voting {
       return false;
     }
     context.mark("answered from the record");
-    tell(attempt, ticket.part.slot(), ticket.slots, ticket.client, context);
+    tell(attempt, ticket.part.slot(), List.of(), ticket.client, context);
     return true;
   }
 

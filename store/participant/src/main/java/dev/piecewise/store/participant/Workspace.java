@@ -211,21 +211,15 @@ final class Workspace {
   }
 
   Optional<Vote> vote(Attempt attempt) {
-    return switch (Stored.unlabelled(get(RowKeys.vote(attempt)))) {
-      case Stored.Cast(Vote vote) -> Optional.of(vote);
-      case Stored.Abridged() -> Optional.of(Stored.Abridged.VOTE);
+    return switch (get(RowKeys.vote(attempt))) {
+      case Stored.Cast(Vote vote, _) -> Optional.of(vote);
+      case Stored.Abridged _ -> Optional.of(Stored.Abridged.VOTE);
       case null, default -> Optional.empty();
     };
   }
 
   boolean isAbridged(Attempt attempt) {
-    return Stored.unlabelled(get(RowKeys.vote(attempt))) instanceof Stored.Abridged;
-  }
-
-  void abridge(Attempt attempt) {
-    Bytes row = RowKeys.vote(attempt);
-    Stored vote = new Stored.Abridged();
-    put(row, get(row) instanceof Stored.Labelled it ? new Stored.Labelled(vote, it.slots()) : vote);
+    return get(RowKeys.vote(attempt)) instanceof Stored.Abridged;
   }
 
   private void change(Bytes key, Stored value, boolean large) {

@@ -47,7 +47,7 @@ class ElectionsTest {
   @Test
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
     claim(ID);
-    var young = new Stored.Recorded(OUTCOME, Integer.MAX_VALUE, Optional.empty());
+    var young = new Stored.Recorded(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of());
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);

@@ -19,14 +19,16 @@ import java.util.Optional;
 final class Foreman {
   private final Register register;
   private final Roll roll;
+  private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
   /** The epoch of the move that this reign has asked of the directory's own log. */
   private long ownMove = ShardMap.FOUNDING;
 
-  Foreman(Register register, Roll roll, PlacementSettings settings) {
+  Foreman(Register register, Roll roll, TaskMonitor tasks, PlacementSettings settings) {
     this.register = register;
     this.roll = roll;
+    this.tasks = tasks;
     this.settings = settings;
   }
 
@@ -60,9 +62,9 @@ final class Foreman {
       case Group.Receiving(int parent, int at) ->
           tell(
               register.committed().group(parent).orElseThrow(),
-              roll.maySurvive(group.members())
-                  ? new Resharding.Split(group.epoch(), at, group.owner(), self)
-                  : new Resharding.CallOff(group.epoch(), self),
+              roll.hasLostANode(group)
+                  ? new Resharding.CallOff(group.epoch(), self)
+                  : new Resharding.Split(group.epoch(), at, group.owner(), self),
               context);
     }
   }
@@ -159,16 +161,26 @@ final class Foreman {
     Drains.endFinished(register);
   }
 
-  /** With no replica left there is nobody to agree to a move, and nothing to copy. */
+  /**
+   * With no replica left there is nobody to agree to a move, and nothing to copy. A split goes on
+   * to a new child, since its parent may have given the slots up or be unable to say.
+   */
   private void replaceLostShards(Context context) {
-    for (Group shard : register.draft().shards()) {
-      if (register.draft().remaining(shard.hosts()).isEmpty()) {
+    for (Group shard : register.draft().groups()) {
+      Optional<Group.Receiving> split =
+          shard.task().filter(Group.Receiving.class::isInstance).map(Group.Receiving.class::cast);
+      if ((shard.share().isPresent() || split.isPresent())
+          && register.draft().remaining(shard.hosts()).isEmpty()) {
         new Loads(register.draft(), roll::isUp, settings.replicas())
             .mend(List.of(), _ -> true)
             .ifPresent(
                 nodes -> {
-                  register.put(shard.settledOn(nodes, false));
-                  end(shard, new Outcome.RolledBack());
+                  if (split.isPresent()) {
+                    register.put(Group.unborn(shard.id(), nodes, split.get()));
+                  } else {
+                    register.put(shard.settledOn(nodes, false));
+                    end(shard, new Outcome.RolledBack());
+                  }
                   context.mark("lost shard replaced");
                 });
       }
@@ -183,18 +195,22 @@ final class Foreman {
 
   /**
    * A move cannot simply be dropped, since the shard may have made it. It is aimed anew: at the old
-   * members, as far as they live. A founding can, since the parent has not been told.
+   * members, as far as they live. The same goes for a move whose newcomer is out of reach. A
+   * founding can be dropped, since the parent has not been told.
    */
   void giveUpOnTheDead(Context context) {
     replaceLostShards(context);
     for (Group group : register.draft().groups()) {
-      if (group.task().isEmpty() || group.destination().stream().noneMatch(roll::isDead)) {
+      boolean aimedAtTheDead = group.destination().stream().anyMatch(roll::isDead);
+      if (group.task().isEmpty() || !(aimedAtTheDead || tasks.hasAnUnreachedNewcomer(group))) {
         continue;
       }
       switch (group.task().get()) {
         case Group.Founding _ -> dropChild(group, context);
         case Group.Moving _ ->
             new Loads(register.draft(), roll::isUp, settings.replicas())
+                .forGroup(group.id())
+                .only(node -> aimedAtTheDead || !tasks.isShunned(node))
                 .mend(group.members(), node -> !roll.isDead(node))
                 .ifPresent(
                     to -> {

@@ -35,6 +35,9 @@ final class TopologySync {
   /** Those that had no topology when they answered. */
   private final TreeSet<Integer> blank = new TreeSet<>();
 
+  /** Those that have answered with a younger history, which this host's chart is no part of. */
+  private final TreeSet<Integer> younger = new TreeSet<>();
+
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
@@ -52,7 +55,7 @@ final class TopologySync {
   }
 
   void askAll(Chart chart, Context context) {
-    awaited(chart).forEach(node -> ask(node, chart, context));
+    awaited(chart).forEach(node -> ask(node, younger.contains(node) ? Chart.NONE : chart, context));
   }
 
   /** A node that asks has probably just started, and so missed the question. */
@@ -79,6 +82,15 @@ final class TopologySync {
         && awaited(chart).size() <= mayBeSilent;
   }
 
+  /**
+   * Returns whether the host should give its own history up. The directory may be waiting for this
+   * node's replica, and so cannot say. One node is not enough, since its clock may have been wrong.
+   */
+  boolean noteYounger(int node) {
+    younger.add(node);
+    return younger.size() > 1;
+  }
+
   void noteBlank(int node) {
     blank.add(node);
   }
@@ -100,6 +112,11 @@ final class TopologySync {
     return !foundingConfirmed && 2 * nodes.stream().filter(done::contains).count() < nodes.size();
   }
 
+  /** Otherwise the directory's nodes speak for them: see {@link Absences}. */
+  private boolean needsTheAbsent(Chart chart) {
+    return mayBeForeign(chart) || isASoleMember(chart);
+  }
+
   private boolean isASoleMember(Chart chart) {
     return chart.groups().stream()
         .anyMatch(group -> chart.remaining(group.members()).equals(List.of(self)));
@@ -110,6 +127,7 @@ final class TopologySync {
             chart.members().stream(), seed.members().stream().skip(chart.members().size()))
         .filter(node -> node.role() != Member.Role.COORDINATOR_ONLY || mayBeForeign(chart))
         .filter(node -> node.role() != Member.Role.REMOVED)
+        .filter(node -> node.presence() != Member.Presence.ABSENT || needsTheAbsent(chart))
         .map(Member::id)
         .filter(node -> !done.contains(node))
         .toList();

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /** All the replicas that a leader sends to, members or learners, and what they add up to. */
@@ -11,16 +12,16 @@ final class Peers {
   private final ReplicationSettings settings;
   private final Standing self;
   private final StoredLog log;
+  private final LogBudget budget;
 
   /** In order of node. */
   private final List<Peer> all = new ArrayList<>();
 
-  private final EntrySizes sizes = new EntrySizes();
-
-  Peers(ReplicationSettings settings, Standing self, StoredLog log) {
+  Peers(ReplicationSettings settings, Standing self, StoredLog log, LogBudget budget) {
     this.settings = settings;
     this.self = self;
     this.log = log;
+    this.budget = budget;
   }
 
   /** The peer on a node, or null. */
@@ -73,26 +74,42 @@ final class Peers {
     return node == self.node() ? log.isRefilling() : at(node).isRefilling();
   }
 
+  /** Whether every member but one counts, and durably holds the log up to an index. */
+  boolean allButOneHold(int spared, long index) {
+    return allButOne(
+        spared, node -> (node == self.node() ? log.durableIndex() : at(node).matched()) >= index);
+  }
+
+  private boolean allButOne(int spared, IntPredicate condition) {
+    return log.members().everyone().stream()
+        .filter(node -> node != spared)
+        .allMatch(node -> !isExcluded(node) && !isRefilling(node) && condition.test(node));
+  }
+
   boolean hasReachableQuorumWithout(int spared) {
     return reachedByQuorum(1, peer -> peer.node() != spared && peer.isReachable() ? 1 : 0) > 0;
   }
 
+  /** A member of another history is waited for, since it counts again once it has been emptied. */
   boolean hasReachableQuorum() {
-    return reachedByQuorum(1, peer -> peer.isReachable() ? 1 : 0) > 0;
-  }
-
-  void weigh(Entry entry) {
-    sizes.weigh(entry);
+    return reachedByQuorum(1, peer -> peer.isReachable() ? 1 : 0) > 0
+        || all.stream()
+            .anyMatch(
+                peer ->
+                    peer.isForeign()
+                        && peer.isReachable()
+                        && allButOne(
+                            peer.node(), node -> node == self.node() || at(node).isReachable()));
   }
 
   /** The highest committed index that no peer needs, or that is too far back to keep for it. */
   long forgettable() {
     var retention = settings.retention();
-    long index = log.commitIndex();
+    // Followers may commit ahead of this disk, and a crash would then leave it needing a snapshot.
+    long index = Math.min(log.commitIndex(), log.durableIndex());
     for (Peer peer : all()) {
-      long bytes = peer.isPresumedDead() ? retention.bytesForSilent() : retention.bytesForSlow();
-      long oldestKept = log.commitIndex() - sizes.entriesIn(bytes);
-      index = Math.min(index, Math.max(peer.matched(), oldestKept));
+      long bytes = peer.isPresumedDead() ? budget.bytesForSilent() : retention.bytesForSlow();
+      index = Math.min(index, log.sizes().startOfLast(bytes, peer.matched(), log.commitIndex()));
     }
     return index;
   }

@@ -126,8 +126,7 @@ final class LogAhead {
         break;
       }
       for (int place = commit.given(); place < commit.changes().size(); place++) {
-        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, var value)
-            && Stored.unlabelled(value) instanceof Stored.Cast
+        if (commit.changes().get(place) instanceof Disk.Put(Bytes row, Stored.Cast _)
             && RowKeys.attemptIn(row).equals(write.attempt())) {
           return upTo(commits, commit.number(), place + 1);
         }

@@ -75,7 +75,10 @@ final class Admin implements AutoCloseable {
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
       case String it when it.equals("RECOVER") ->
-          inJson(() -> new RecoveryAdmin(node).answer(words.subList(1, words.size())));
+          inJson(
+              () ->
+                  new RecoveryAdmin(node, config.foundingChart())
+                      .answer(words.subList(1, words.size())));
       default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
     };
   }
@@ -182,7 +185,7 @@ final class Admin implements AutoCloseable {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
     if (log.refilling()) {
-      return State.NO_LOG;
+      return log.copied() ? State.COPIED_LOG : State.NO_LOG;
     } else if (isOld) {
       return State.OLD_LOG;
     }
