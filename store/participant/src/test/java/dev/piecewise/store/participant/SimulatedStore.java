@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** Real participants on steady tables, with the least coordinator that can drive them. */
 final class SimulatedStore implements Machine<Object> {
-  private static final Ref<Shard.Reply> SELF = Shard.CLIENT.at(1_000);
+  static final Ref<Shard.Reply> SELF = Shard.CLIENT.at(1_000);
 
   final Simulation simulation;
   final List<SteadyTable> tables = new ArrayList<>();
@@ -52,6 +52,7 @@ final class SimulatedStore implements Machine<Object> {
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
   private final Map<Attempt, Consumer<Vote>> dated = new HashMap<>();
   private long attempts;
+  private long lagMillis;
 
   /** One attempt or read; a read has no age. */
   private record Try(
@@ -111,7 +112,12 @@ final class SimulatedStore implements Machine<Object> {
 
   /** Retries conflicts under the same age, and gives the votes of the last attempt. */
   void transact(List<Part> parts, Consumer<List<Vote>> answer) {
-    prepare(new Try(parts, new Age(context().clockMillis(), attempts), timed(answer)));
+    transact(parts, context().clockMillis() + lagMillis, answer);
+  }
+
+  /** The same for a coordinator with another clock. */
+  void transact(List<Part> parts, long bornMillis, Consumer<List<Vote>> answer) {
+    prepare(new Try(parts, new Age(bornMillis, attempts), timed(answer)));
   }
 
   void read(Part part, Consumer<List<Vote>> answer) {
@@ -167,6 +173,8 @@ final class SimulatedStore implements Machine<Object> {
           dated.remove(voted.attempt()).accept(voted.vote());
       case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
+      case Shard.LatestBirth(long millis) ->
+          lagMillis = Math.max(lagMillis, millis - context.clockMillis());
       case Resharding.Report report -> {
         reports.add(report);
         splitMicros = simulation.nowMicros() - splitAtMicros;

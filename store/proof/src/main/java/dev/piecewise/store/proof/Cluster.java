@@ -22,6 +22,7 @@ import dev.piecewise.store.coordinator.checks.Coordinators;
 import dev.piecewise.store.coordinator.checks.HonestDecisions;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.Relay;
 import dev.piecewise.store.participant.Settings;
 import dev.piecewise.store.participant.checks.Books;
 import dev.piecewise.store.participant.checks.Participants;
@@ -103,6 +104,7 @@ enum Cluster {
             Resharding.SHARD,
             Handover.PEER,
             ClockPoll.REPLICA,
+            Relay.REPLICA,
             Store.MAP_READER);
   }
 
