@@ -58,7 +58,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B30 | [An exhaustive search claimed `patience` and `promptly` without checking them](bug-30-patience-was-ignored.md) | Fixed |
 | B31 | [The launcher ignored `assert`, so JUnit's traces did not replay](bug-31-assert-statements.md) | Fixed |
 | B32 | [A pass was remembered after its input had changed](bug-32-stale-passes.md) | Fixed |
-| B33 | [Eight kinds of fault gave no report, or no trace that replays](bug-33-no-report-or-no-replay.md) | Partly fixed |
+| B33 | [Eight kinds of fault gave no report, or no trace that replays](bug-33-no-report-or-no-replay.md) | Fixed |
 | B34 | [`check --time` did not end after a find](bug-34-no-end-after-a-find.md) | Fixed |
 | B35 | [Bug 35: `conform` failed a correct store](bug-35-conform-false-alarms.md) | Fixed |
 | B36 | [Real bugs were blamed on models, and unchanged code could "confirm" a failure](bug-36-blame.md) | Partly fixed |

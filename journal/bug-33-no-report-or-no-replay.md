@@ -13,6 +13,26 @@
 
 **Cost.** Each call of a predicate or monitor is shown to the watchdog. One that takes over 10 s is now a hang.
 
-**Left.** A factory that never returns is not seen. A library that fills the heap still gets no report. *Never reaches* and *a run did not repeat* are still reported as violations, without a trace that replays.
+## Four more
 
-**Review.** An independent review reran the script, and all eight faults are reported and replay. `known-issues/run B33` shows the four that are left.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A factory that never returns hung `check`, even under `--time` | The watchdog did not see it | The factories of machines and monitors are `Callback`s, and a library's driver is made within its first step. Each is a hang with a trace |
+| A library that fills the heap ended the command with no report | Nothing caught the error | `Overflows` notes the run without allocating. It is reported if it fills the heap again by itself, in the same step. If not, the check is inconclusive |
+| *Never reaches* was a violation with no trace | No run shows it | It is inconclusive, and names the goals |
+| *A run did not repeat* was a violation whose trace need not replay | The code is not deterministic | It is inconclusive, and says how the runs differed |
+
+Neither of the last two is a pass: the exit code is 3, JUnit fails, and remembered passes of the same code are wiped out. Mutants still count both as alarms.
+A find that then does not repeat has already called off the other checks of a timed run, so their passes are not remembered.
+
+Verifying a plan calls factories too. `check` waits for it a minute before the searches, or until its time is up, and 10 s after them. Without a verified plan it cannot pass. JUnit waits five minutes.
+
+**What failed.** A reserve of memory for noting the run was used up by the other threads. Then, with four threads on a library that keeps its hoard, 2 runs in 10 never ended and one did not replay.
+The likely cause is that the futures and the watchdog of `Crew` needed memory themselves. A `Crew` now learns of its threads' ends without any, and its watchdog outlasts a full heap. After that 10 runs in 10 were reported and replayed.
+
+**Tests.** The last three of `OddFaultsTest`, and `StaleVerdictsTest.soDoesAGoalThatIsNeverReached`. The tests throw the error, and do not really fill a heap.
+
+**Changed tests.** Those that expected one of the two reports as a violation now expect `inconclusive` with the same words: one each in `SearchTest`, `ProgressTest`, `AgendaTest` and `ClaimTrapsTest`, and three in `ReexecutionTest`.
+One of those three also replayed the trace of a run that did not repeat, and there is no such trace now.
+
+**Cost.** A missed goal no longer stops the other checks of a timed run, and its exit code is 3 and not 1. A factory that takes over 10 s is a hang. Each step of a library allocates one more small object.

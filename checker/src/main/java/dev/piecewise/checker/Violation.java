@@ -1,7 +1,6 @@
 package dev.piecewise.checker;
 
 import dev.piecewise.checker.trace.Trace;
-import java.util.List;
 import java.util.Locale;
 
 /**
@@ -19,8 +18,6 @@ public record Violation(Kind kind, String promise, String blames, String detail)
     INVARIANT,
     REFINEMENT,
     PROGRESS,
-    /** A state or mark that the check was said to reach was never reached. */
-    UNREACHED,
     NONDETERMINISM,
     EXCEPTION,
     /** A handler never returned. */
@@ -35,16 +32,6 @@ public record Violation(Kind kind, String promise, String blames, String detail)
         Trace.oneLine(promise)
             .replaceAll("(?<=\\$\\$Lambda)/0x\\p{XDigit}+", "")
             .replaceAll("(?<=[\\w;])@[0-9a-f]{5,8}\\b", "@...");
-  }
-
-  /** That of a check which never got to some of its goals or marks. */
-  public static Violation unreached(List<String> missing, String piece) {
-    return new Violation(
-        Kind.UNREACHED,
-        "never reaches " + String.join(", ", missing),
-        piece,
-        "The check tests less than it says. Raise its bounds, or see what keeps the pieces from"
-            + " getting there.");
   }
 
   /** The kind and the promise, which together identify a violation. */

@@ -60,8 +60,10 @@ class AgendaTest {
             .reachesMark("crowded")
             .search(Search.exhaustive(Bounds.standard().inFlight(2)));
 
-    assertThat(vacuous.run(OPTIONS).verdict()).isEqualTo(Verdict.VIOLATED);
-    assertThat(run(OPTIONS, AGES, vacuous).getFirst().verdict()).isEqualTo(Verdict.VIOLATED);
+    for (Result result : List.of(vacuous.run(OPTIONS), run(OPTIONS, AGES, vacuous).getFirst())) {
+      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.summary()).endsWith("never reaches crowded");
+    }
   }
 
   /** Gets to its mark only by having four messages in flight. */

@@ -23,6 +23,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,15 +120,18 @@ class OddFaultsTest {
   @Test
   void aMonitorAPredicateOrAnOfferNeverReturns(@TempDir Path folder) {
     Check quiet = between(() -> new Greeter(1), Idle::new);
-    List<Check> checks =
-        List.of(
-            quiet.of(quiet.subject().watchedBy("it", () -> _ -> RELEASE.join())),
-            quiet.invariant("it", _ -> RELEASE.join()),
-            quiet.reaches("it", view -> view.inFlight() > 0 && RELEASE.join()),
-            between(() -> new Greeter(1), Ponderer::new));
+    assertAllHang(
+        folder,
+        quiet.of(quiet.subject().watchedBy("it", () -> _ -> RELEASE.join())),
+        quiet.invariant("it", _ -> RELEASE.join()),
+        quiet.reaches("it", view -> view.inFlight() > 0 && RELEASE.join()),
+        between(() -> new Greeter(1), Ponderer::new));
+  }
+
+  private static void assertAllHang(Path folder, Check... checks) {
     Options impatient = OPTIONS.threads(1).patience(Duration.ofSeconds(2));
     List<CompletableFuture<Violation>> all =
-        checks.stream()
+        Stream.of(checks)
             .flatMap(check -> List.of(check, check.search(DEEP)).stream())
             .map(
                 check ->
@@ -153,5 +158,73 @@ class OddFaultsTest {
   void aLibrarysMessageHoldsARareLineBreak() {
     Check check = Check.named("echo").drives(new Library("echo", 1, Echo::new));
     assertThat(violationOf(check, OPTIONS).promise()).isEqualTo("it gets no message");
+  }
+
+  private static Machine<Object> never() {
+    RELEASE.join();
+    return new Idle();
+  }
+
+  record Creator() implements Machine<Object> {
+    @Override
+    public void start(Context context) {
+      if (context.chooseBoolean()) {
+        context.create(Fixtures.BOB);
+      }
+    }
+
+    @Override
+    public void receive(Object message, Context context) {}
+  }
+
+  @Test
+  void aFactoryNeverReturns(@TempDir Path folder) {
+    Check idle = between(Idle::new, Idle::new);
+    Piece later = Piece.real("bob").bind(_ -> never(), Fixtures.BOB);
+    Library library =
+        new Library(
+            "echo",
+            1,
+            run -> {
+              never();
+              return new Echo(run);
+            });
+    assertAllHang(
+        folder,
+        between(Idle::new, OddFaultsTest::never),
+        idle.of(Fixtures.alice(Creator::new).and(later)),
+        idle.of(idle.subject().watchedBy("it", () -> RELEASE.join() ? _ -> {} : null)),
+        Check.named("echo").drives(library));
+  }
+
+  @Test
+  void aLibraryIsBlamedForAFullHeapOnlyIfItFillsItAgain() {
+    var always = new AtomicBoolean(true);
+    var once = new AtomicBoolean();
+    Driver hoard =
+        host -> {
+          host.send(0, "a");
+          return (_, _) -> {
+            if (always.get() || once.getAndSet(false)) {
+              throw new OutOfMemoryError();
+            }
+          };
+        };
+    Check check = Check.named("hoard").drives(new Library("hoard", 1, _ -> hoard));
+    assertThat(violationOf(check).promise()).isEqualTo("hoard throws OutOfMemoryError");
+    always.set(false);
+    once.set(true);
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void aRunThatDoesNotRepeatIsNeitherABugNorAPass() {
+    var asked = new AtomicInteger();
+    Result result =
+        between(() -> new Greeter(1), Idle::new)
+            .invariant("it is not the second time", _ -> asked.incrementAndGet() != 2)
+            .run(OPTIONS);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains("a run did not repeat", "it is not the second time");
   }
 }

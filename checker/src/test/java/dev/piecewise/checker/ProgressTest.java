@@ -206,8 +206,8 @@ class ProgressTest {
             .reaches("a crash", view -> view.crashes() > 0)
             .reachesMark("rare")
             .run(OPTIONS);
-    assertThat(result.violation().orElseThrow().headline())
-        .isEqualTo("unreached: never reaches a crash, rare");
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).endsWith("never reaches a crash, rare");
   }
 
   @Test

@@ -140,7 +140,8 @@ class SearchTest {
   void aDeepSearchThatNeverReachesAGoalFailsInTheEnd() {
     Check check = lock(100).reachesMark("digits 1", "digits 99");
     Result result = check.search(Search.deep(Bounds.standard(), 50, 20)).run(OPTIONS);
-    assertThat(result.violation().orElseThrow().promise()).isEqualTo("never reaches digits 99");
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).endsWith("never reaches digits 99");
   }
 
   @Test

@@ -15,7 +15,7 @@ record Fate(Kind kind, double seconds, String check, String finding) {
     KILLED,
     /** The trace breaks the unchanged code too: the fault is ours, and not the mutant's. */
     INNOCENT,
-    /** A check was violated with no trace that replays, as when it cannot get to its start. */
+    /** A check cannot pass, and has no trace that replays, as when it cannot get to its start. */
     ALARM,
     /** A handler never returned, or the checker itself did not end. */
     HUNG,

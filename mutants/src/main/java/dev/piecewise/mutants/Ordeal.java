@@ -3,6 +3,7 @@ package dev.piecewise.mutants;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.piecewise.checker.plant.Overlay;
+import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.mutants.Fate.Kind;
 import java.io.IOException;
@@ -53,11 +54,14 @@ record Ordeal(Duration time, int threads, long seed, long heapBytes) {
 
   private Kind kindOf(JsonNode check, Path folder) throws IOException, InterruptedException {
     if (!check.hasNonNull("violation")) {
+      if (GaveUp.raisesAlarm(check.path("covered").asText())) {
+        return Kind.ALARM;
+      }
       return check.hasNonNull("trace") ? Kind.UNDECIDED : Kind.UNREACHED;
     } else if (check.get("violation").asText().startsWith("hang:")) {
       return Kind.HUNG;
     }
-    if (!check.hasNonNull("trace") || !recurs(check, folder)) {
+    if (!recurs(check, folder)) {
       return Kind.ALARM;
     }
     return recurs(check, Files.createDirectories(folder.resolve("unchanged")))

@@ -44,26 +44,26 @@ final class Enumerator {
       if (execution.steps.size() == MOST_STEPS) {
         throw new GaveUp("a run does not end within " + MOST_STEPS + " steps");
       }
-      Move move = moves.get(choose(moves.size(), execution));
-      execution.take(move, ways -> choose(ways, execution));
+      Move move = moves.get(choose(moves.size()));
+      execution.take(move, ways -> choose(ways));
     }
-    requireRepeated(depth >= path.size(), execution);
+    requireRepeated(depth >= path.size() || execution.violation() != null);
     return execution;
   }
 
-  private int choose(int ways, Execution execution) {
+  private int choose(int ways) {
     if (depth == path.size()) {
       path.add(new Fork(0, ways));
     }
     Fork fork = path.get(depth++);
-    requireRepeated(fork.ways == ways, execution);
+    requireRepeated(fork.ways == ways);
     return Math.min(fork.way, ways - 1);
   }
 
   /** If the same beginning leads to other forks, some runs would silently be left out. */
-  private void requireRepeated(boolean same, Execution execution) {
+  private void requireRepeated(boolean same) {
     if (!same) {
-      execution.fail(subject.unrepeatable("The same steps led to other possible steps.\n"));
+      throw Subject.unrepeatable("The same steps led to other possible steps.\n");
     }
   }
 

@@ -30,10 +30,13 @@ final class Execution implements Run {
   private final Thread thread = Thread.currentThread();
   private final List<Site> sites = new ArrayList<>();
   private final int[] spent = new int[Limit.values().length];
-  private final Driver driver;
-  private final View view;
+  private Overflows.Bare bare;
   private int moves;
   private volatile Violation violation;
+
+  // The first step makes these, so that a factory which throws or hangs has a trace.
+  private Driver driver;
+  private View view;
 
   // These belong to the step that is being taken.
   private IntUnaryOperator chooser;
@@ -41,7 +44,7 @@ final class Execution implements Run {
   private List<String> effects = new ArrayList<>();
 
   /**
-   * Makes a driver, and starts no node yet.
+   * Starts no node yet.
    *
    * @param written whether steps are put into words, which takes longer than taking them
    */
@@ -53,8 +56,6 @@ final class Execution implements Run {
     for (int node = 0; node < subject.library.nodes(); node++) {
       sites.add(new Site(this, node));
     }
-    driver = subject.library.driver().apply(this);
-    view = new DriverView(driver, this);
   }
 
   /** Null while nothing has gone wrong. */
@@ -81,7 +82,7 @@ final class Execution implements Run {
     // Nodes boot in order: until one has taken a message, no other order could be told from this.
     if (violation == null && (steps.size() >= sites.size() || steps.size() == node)) {
       try {
-        if (isWithinConstraints()) {
+        if (steps.isEmpty() || isWithinConstraints()) {
           sites.get(node).addPossible(possible);
         }
       } catch (Found found) {
@@ -135,12 +136,20 @@ final class Execution implements Run {
     choices = new ArrayList<>();
     effects = new ArrayList<>();
     steps.add(new Taken(move, choices, null));
+    bare = new Overflows.Bare(bare, move.node, move.number, choices);
     Worker.enter(subject.watch(this));
     try {
+      if (driver == null) {
+        driver = subject.library.driver().apply(this);
+        view = new DriverView(driver, this);
+      }
       sites.get(move.node).take(move, driver);
       judge();
-    } catch (CompositionError | OutOfMemoryError notTheLibrarys) {
+    } catch (CompositionError notTheLibrarys) {
       throw notTheLibrarys;
+    } catch (OutOfMemoryError full) {
+      subject.overflows.note(bare);
+      throw full;
     } catch (RuntimeException | Error thrown) {
       fail(Found.thrown(thrown, subject.library.name(), subject.library.name()).violation);
     } finally {

@@ -4,8 +4,10 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
+import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.trace.Retelling;
 import dev.piecewise.checker.trace.Trace;
 import java.util.List;
@@ -23,6 +25,12 @@ public final class Playback {
       return violation == null ? retelling.held() : retelling.violated(violation);
     } catch (Counterexample hang) {
       return retelling.violated(hang.violation);
+    } catch (GaveUp gaveUp) {
+      return retelling.undecided(gaveUp.getMessage());
+    } catch (OutOfMemoryError _) {
+      return trace.headline().equals(subject.overflows.violation().headline())
+          ? retelling.violated(subject.overflows.violation())
+          : retelling.undecided(Allowance.OUT_OF_MEMORY);
     }
   }
 
@@ -47,7 +55,7 @@ public final class Playback {
         retelling.compare(entry, execution.steps.getLast().entry());
       }
     }
-    Violation difference = subject.audit(execution);
-    return difference == null ? execution.violation() : difference;
+    subject.audit(execution);
+    return execution.violation();
   }
 }

@@ -47,15 +47,21 @@ public final class Reexecution {
   /** Searches, and writes a trace if it finds a violation. */
   public Result run() {
     try (var crew = new Crew(options)) {
-      crew.supervise(
-          () -> search(crew),
-          () -> options.progress().accept(check.name() + ": " + tally),
-          allowance::isTimeUp);
+      try {
+        crew.supervise(
+            () -> search(crew),
+            () -> options.progress().accept(check.name() + ": " + tally),
+            allowance::isTimeUp);
+      } catch (OutOfMemoryError _) {
+        return crew.supervise(this::overflowed);
+      }
       if (tally.failure() == null) {
         return held();
       }
       onViolation.run();
       return crew.supervise(() -> violated(tally.failure()));
+    } catch (OutOfMemoryError _) {
+      return result(Verdict.INCONCLUSIVE, Allowance.OUT_OF_MEMORY + ", after " + tally, null, null);
     } catch (Counterexample hang) {
       onViolation.run();
       return hung(hang.violation, subject.hangingSteps());
@@ -88,23 +94,26 @@ public final class Reexecution {
           Verdict.INCONCLUSIVE, covered + "; ran out of time before reaching " + names, null, null);
     }
     return result(
-        Verdict.VIOLATED, covered, Violation.unreached(missing, check.subject().name()), null);
+        Verdict.INCONCLUSIVE, covered + "; " + GaveUp.unreached(missing).getMessage(), null, null);
+  }
+
+  private Result overflowed() {
+    List<Trace.Entry> entries =
+        subject.overflows.confirm().orElseThrow(() -> new GaveUp(Allowance.OUT_OF_MEMORY));
+    onViolation.run();
+    Violation violation = subject.overflows.violation();
+    return result(Verdict.VIOLATED, "after " + tally, violation, write(violation, entries));
   }
 
   private Result violated(Tally.Failure failure) {
-    Violation violation = failure.violation();
+    String headline = failure.violation().headline();
     Execution shown = subject.repeat(failure.steps());
-    if (violation.kind() != Violation.Kind.NONDETERMINISM) {
-      if (Subject.headlineOf(shown).equals(violation.headline())) {
-        shown = subject.repeat(new Trimmer(subject, shown).shorten().steps);
-      }
-      // Code that is not deterministic explains any other symptom.
-      Violation difference =
-          Subject.headlineOf(shown).equals(violation.headline())
-              ? subject.audit(shown)
-              : subject.unrepeatable(violation.headline(), Subject.headlineOf(shown));
-      violation = difference == null ? shown.violation() : difference;
-    }
+    // Code that is not deterministic explains any other symptom.
+    Subject.requireEnd(headline, shown);
+    shown = subject.repeat(new Trimmer(subject, shown).shorten().steps);
+    Subject.requireEnd(headline, shown);
+    subject.audit(shown);
+    Violation violation = shown.violation();
     String summary =
         "in run %d, after %s; its %d steps were shortened to %d"
             .formatted(failure.run() + 1, tally, failure.steps().size(), shown.steps.size());

@@ -8,6 +8,7 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Coverage;
+import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.step.Handler;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.trace.Trace;
@@ -21,6 +22,8 @@ final class Subject {
   final Check check;
   final Library library;
   final Coverage coverage;
+
+  final Overflows overflows = new Overflows(this);
 
   private volatile Execution hanging;
 
@@ -96,35 +99,33 @@ final class Subject {
     return null;
   }
 
-  /** Repeats an execution that was written down. Returns how the two differ, or null. */
-  Violation audit(Execution first) {
+  /** Repeats an execution that was written down, and gives up if the two differ. */
+  void audit(Execution first) {
     Execution second = repeat(first.steps);
     List<Trace.Entry> before = entriesOf(first);
     List<Trace.Entry> now = entriesOf(second);
     for (int at = 0; at < before.size(); at++) {
       if (at == now.size() || !before.get(at).equals(now.get(at))) {
-        return unrepeatable(
+        throw unrepeatable(
             "At first:\n"
                 + before.get(at).text(at + 1)
                 + "Then:\n"
                 + (at == now.size() ? "that step was not possible\n" : now.get(at).text(at + 1)));
       }
     }
-    return headlineOf(first).equals(headlineOf(second))
-        ? null
-        : unrepeatable(headlineOf(first), headlineOf(second));
+    requireEnd(headlineOf(first), second);
   }
 
-  Violation unrepeatable(String firstEnd, String secondEnd) {
-    return unrepeatable("It ended in \"%s\", and then in \"%s\".\n".formatted(firstEnd, secondEnd));
+  static void requireEnd(String headline, Execution again) {
+    if (!headline.equals(headlineOf(again))) {
+      throw unrepeatable(
+          "It ended in \"%s\", and then in \"%s\".\n".formatted(headline, headlineOf(again)));
+    }
   }
 
-  Violation unrepeatable(String how) {
-    return new Violation(
-        Violation.Kind.NONDETERMINISM,
-        "a run did not repeat",
-        library.name(),
-        how + "Look for static state, identity hashes, and clocks or randomness of its own.");
+  static GaveUp unrepeatable(String how) {
+    return GaveUp.unrepeatable(
+        how + "Look for static state, identity hashes, and clocks or randomness of its own");
   }
 
   static String headlineOf(Execution execution) {

@@ -33,11 +33,10 @@ final class Tally {
     runs.increment();
     steps.add(execution.steps.size());
     Violation violation = execution.violation();
-    if (violation == null && isAudited(run)) {
-      violation = subject.audit(execution);
-    }
     if (violation != null) {
       keep(new Failure(run, violation, execution.steps));
+    } else if (isAudited(run)) {
+      subject.audit(execution);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.piecewise.checker.junit;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -31,13 +33,22 @@ public final class CheckTests {
   public static Stream<DynamicTest> of(Suite suite, Options options) {
     return Stream.concat(
         suite.plans().stream()
-            .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), plan::verify)),
+            .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> assertSound(plan))),
         Suite.byName(suite.checks()).values().stream()
             .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
             .map(
                 check ->
                     DynamicTest.dynamicTest(
                         check.name(), () -> assertPasses(check, options.suite(suite.getClass())))));
+  }
+
+  /** Verifying takes seconds, but it calls factories, which may never return. */
+  private static void assertSound(Plan plan) {
+    Assertions.assertTimeoutPreemptively(
+        Duration.ofMinutes(5),
+        () -> {
+          plan.verify();
+        });
   }
 
   public static Result assertPasses(Check check, Options options) {

@@ -4,6 +4,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.reach.Reached;
+import dev.piecewise.checker.step.GaveUp;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringReader;
@@ -58,8 +59,8 @@ public final class Verdicts {
   }
 
   /**
-   * Keeps a pass. A violation wipes out the passes of the same code, since they have been shown not
-   * to have looked hard enough.
+   * Keeps a pass. A violation or an alarm wipes out the passes of the same code, since they have
+   * been shown not to have looked hard enough.
    *
    * @param given empty if the run was called off before its time
    */
@@ -67,7 +68,8 @@ public final class Verdicts {
       Result result, Fingerprints.Hash code, Optional<Effort> given, Set<Reached.Item> reached)
       throws IOException {
     Check check = result.check();
-    if (result.verdict() == Verdict.VIOLATED) {
+    if (result.verdict() == Verdict.VIOLATED
+        || (result.verdict() == Verdict.INCONCLUSIVE && GaveUp.raisesAlarm(result.summary()))) {
       for (Path file : filesOf(check)) {
         if (file.getFileName().toString().startsWith(keyOf(check, code))) {
           Files.deleteIfExists(file);

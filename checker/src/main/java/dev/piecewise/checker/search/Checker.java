@@ -84,12 +84,13 @@ public final class Checker {
     } catch (Counterexample found) {
       summarize(null);
       session.allowance.liftTimeLimit();
-      if (found.violation.kind() != Violation.Kind.UNREACHED) {
-        onViolation.run();
-      }
+      onViolation.run();
       try {
         Evidence evidence = Evidence.of(session, found);
         return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
+      } catch (GaveUp unrepeatable) {
+        covered.add(unrepeatable.getMessage());
+        return result(Verdict.INCONCLUSIVE, null, null);
       } catch (OutOfMemoryError _) {
         covered.add(Allowance.OUT_OF_MEMORY);
         return result(Verdict.INCONCLUSIVE, null, null);
@@ -162,7 +163,7 @@ public final class Checker {
               new Starts(session)
                   .find(staged, timed ? Math.min(staged.starts(), 2 + 2 * round) : staged.starts());
           startsUsed += starts.size();
-        } catch (Counterexample | GaveUp failure) {
+        } catch (GaveUp failure) {
           if (round == 0 || !isBadLuck(failure)) {
             throw failure;
           }
@@ -195,10 +196,8 @@ public final class Checker {
   }
 
   /** Whether a search for new starts merely found none, so that the old ones will have to do. */
-  private boolean isBadLuck(RuntimeException failure) {
-    return failure instanceof Counterexample found
-        ? found.violation.kind() == Violation.Kind.UNREACHED
-        : ((GaveUp) failure).steps == null && session.allowance.isTimeUp();
+  private boolean isBadLuck(GaveUp failure) {
+    return failure.isUnreached() || (failure.steps == null && session.allowance.isTimeUp());
   }
 
   /**
@@ -291,9 +290,10 @@ public final class Checker {
     // A search that the clock ended may simply not have got there yet.
     if (check.search().samples() && session.allowance.isTimed()) {
       covered.add("ran out of time before reaching " + String.join(", ", missing));
-      return result(Verdict.INCONCLUSIVE, null, null);
+    } else {
+      covered.add(GaveUp.unreached(missing).getMessage());
     }
-    return result(Verdict.VIOLATED, session.neverReaches(missing), null);
+    return result(Verdict.INCONCLUSIVE, null, null);
   }
 
   private Result result(Verdict verdict, Violation violation, Path trace) {

@@ -23,21 +23,22 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/**
- * A violation that was run again from the beginning, shortened and written down.
- *
- * @param file null only if there is no run to show
- */
+/** A violation that was run again from the beginning, shortened and written down. */
 record Evidence(Violation violation, Path file) {
   /** However much time is left, the report waits no longer for a shorter trace. */
   private static final int MOST_SECONDS_WHEN_TIMED = 20;
 
+  /** Throws {@link GaveUp} if the run does not repeat. */
   static Evidence of(Session session, Counterexample found) {
-    if (found.violation.kind() == Violation.Kind.UNREACHED) {
-      return new Evidence(found.violation, null);
-    }
     Counterexample shown =
         found.violation.kind() == Violation.Kind.HANG ? found : shortenInTime(session, found);
+    if (shown == null) {
+      throw GaveUp.unrepeatable(
+          "it ended in \""
+              + found.violation.headline()
+              + "\", but not when it was run again. Look for static state, in monitors and"
+              + " predicates too");
+    }
     // A predicate that the search skipped may hang sooner. Each such run is shorter than the last.
     while (true) {
       Counterexample run = shown;
@@ -62,7 +63,10 @@ record Evidence(Violation violation, Path file) {
     return write(session, doubt, gaveUp.steps);
   }
 
-  /** Against the clock, the best that there is when the time is up has to do. */
+  /**
+   * Against the clock, the best that there is when the time is up has to do. Null if the run does
+   * not repeat.
+   */
   private static Counterexample shortenInTime(Session session, Counterexample found) {
     Duration time = session.options.time();
     double endSeconds =
@@ -98,16 +102,7 @@ record Evidence(Violation violation, Path file) {
       }
       return confirmed;
     } else if (confirmed == null) {
-      return new Counterexample(
-          new Violation(
-              Violation.Kind.NONDETERMINISM,
-              "a run did not repeat",
-              found.violation.blames(),
-              "It ended in \""
-                  + found.violation.headline()
-                  + "\", but not when it was run again. Look for static state, in monitors and"
-                  + " predicates too."),
-          found.steps);
+      return null;
     }
     onConfirmed.accept(confirmed);
     return Objects.requireNonNullElse(

@@ -2,7 +2,6 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
-import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.refine.Acceptor;
 import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Coverage;
@@ -13,7 +12,6 @@ import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.Wiring;
 import dev.piecewise.checker.world.History;
 import dev.piecewise.checker.world.World;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -99,10 +97,6 @@ final class Session {
     }
     world.testInvariantsEvery(1);
     return world;
-  }
-
-  Violation neverReaches(List<String> missing) {
-    return Violation.unreached(missing, wiring.subjectName());
   }
 
   void limitAcceptor() {

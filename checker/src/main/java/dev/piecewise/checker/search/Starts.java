@@ -1,7 +1,7 @@
 package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Search;
-import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.GaveUp;
 import dev.piecewise.checker.world.History;
 import java.util.List;
 
@@ -19,6 +19,6 @@ record Starts(Session session) {
     }
     session.requireAllExplained();
     session.allowance.requireTime();
-    throw new Counterexample(session.neverReaches(List.of(stage.goal().name())), List.of());
+    throw GaveUp.unreached(List.of(stage.goal().name()));
   }
 }

@@ -10,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -75,20 +74,37 @@ public final class Crew implements AutoCloseable {
             });
     var ticks = new IdentityHashMap<Handler, Integer>();
     long lateTicks = 0;
-    for (long waits = 1; ; waits++) {
+    for (long waits = 1; !future.isDone(); waits++) {
       try {
-        return future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException _) {
-        tick(ticks);
-        if (timeUp.getAsBoolean() && lateTicks++ * TICK_MILLIS > options.patience().toMillis()) {
-          throw new GaveUp(Worker.ABANDONED);
+        await(future);
+        if (!future.isDone()) {
+          tick(ticks);
+          if (timeUp.getAsBoolean() && lateTicks++ * TICK_MILLIS > options.patience().toMillis()) {
+            throw new GaveUp(Worker.ABANDONED);
+          }
+          if (waits % TICKS_FOR_EACH_REPORT == 0) {
+            report.run();
+          }
         }
-        if (waits % TICKS_FOR_EACH_REPORT == 0) {
-          report.run();
-        }
-      } catch (ExecutionException | InterruptedException e) {
-        throw unchecked(e);
+      } catch (OutOfMemoryError _) {
+        // The task has filled the heap. It is about to learn so itself, and knows in which step.
       }
+    }
+    try {
+      return future.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw unchecked(e);
+    }
+  }
+
+  /** Waits for one tick at most. */
+  private static void await(Future<?> future) {
+    try {
+      future.get(TICK_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      // The caller looks at the future.
+    } catch (InterruptedException e) {
+      throw unchecked(e);
     }
   }
 
@@ -117,34 +133,69 @@ public final class Crew implements AutoCloseable {
 
   /** Runs copies of a task side by side, each with its number, and throws what the first threw. */
   public void together(int copies, IntConsumer task) {
-    var failure = new AtomicReference<Throwable>();
+    var team = new Team(copies);
     IntConsumer guarded =
         index -> {
           try {
-            task.accept(index);
+            if (team.begin()) {
+              task.accept(index);
+            }
           } catch (RuntimeException | Error e) {
-            failure.compareAndSet(null, e);
+            team.fail(e);
             stopped = true;
           } finally {
-            if (copies > 1) {
-              Worker.rest();
+            try {
+              if (copies > 1) {
+                Worker.rest();
+              }
+            } finally {
+              team.end();
             }
           }
         };
-    List<? extends Future<?>> others =
-        IntStream.range(1, copies)
-            .mapToObj(index -> pool.submit(() -> guarded.accept(index)))
-            .toList();
+    IntStream.range(1, copies).forEach(index -> pool.execute(() -> guarded.accept(index)));
     guarded.accept(0);
     try {
-      for (Future<?> other : others) {
-        other.get();
-      }
-    } catch (ExecutionException | InterruptedException e) {
+      team.await();
+    } catch (InterruptedException e) {
       throw unchecked(e);
     }
-    if (failure.get() != null) {
-      throw unchecked(failure.get());
+  }
+
+  /** Unlike a future, it needs no memory to learn of an end, so a full heap cannot hide one. */
+  private static final class Team {
+    private int unfinished;
+    private int running;
+    private Throwable failure;
+
+    Team(int copies) {
+      unfinished = copies;
+    }
+
+    /** Whether there is still a reason to. */
+    synchronized boolean begin() {
+      running++;
+      return failure == null;
+    }
+
+    synchronized void fail(Throwable thrown) {
+      failure = failure == null ? thrown : failure;
+    }
+
+    synchronized void end() {
+      running--;
+      unfinished--;
+      notifyAll();
+    }
+
+    /** After a failure it does not wait for a copy whose thread may have died before it began. */
+    synchronized void await() throws InterruptedException {
+      while (failure == null ? unfinished > 0 : running > 0) {
+        wait();
+      }
+      if (failure != null) {
+        throw unchecked(failure);
+      }
     }
   }
 

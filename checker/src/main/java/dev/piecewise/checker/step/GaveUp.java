@@ -4,6 +4,9 @@ import java.util.List;
 
 /** Ends a search that cannot decide. */
 public final class GaveUp extends RuntimeException {
+  private static final String NEVER_REACHES = "never reaches ";
+  private static final String DID_NOT_REPEAT = "a run did not repeat: ";
+
   /** The steps to a state that deserves a look, or null. */
   public final transient List<Step> steps;
 
@@ -21,5 +24,24 @@ public final class GaveUp extends RuntimeException {
     return steps == null
         && (getMessage().equals(Allowance.OUT_OF_TIME)
             || getMessage().equals(Allowance.OUT_OF_MEMORY));
+  }
+
+  /** The check tests less than it says. No run shows that, so it is no violation. */
+  public static GaveUp unreached(List<String> missing) {
+    return new GaveUp(NEVER_REACHES + String.join(", ", missing));
+  }
+
+  public boolean isUnreached() {
+    return getMessage().startsWith(NEVER_REACHES);
+  }
+
+  /** No trace can be trusted to show this again, so it is no violation. */
+  public static GaveUp unrepeatable(String how) {
+    return new GaveUp(DID_NOT_REPEAT + how);
+  }
+
+  /** Whether a result's summary tells of either of those, which more time would not have cured. */
+  public static boolean raisesAlarm(String summary) {
+    return summary.contains(NEVER_REACHES) || summary.contains(DID_NOT_REPEAT);
   }
 }

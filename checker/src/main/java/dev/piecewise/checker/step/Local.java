@@ -75,14 +75,18 @@ public final class Local {
       return;
     }
     Supplier<Machine<?>> factory = () -> home.binding().factory().apply(home.address());
-    try {
-      machine = (Machine<Object>) factory.get();
-      if (!home.vetted) {
-        requireUnshared(machine, factory.get(), wiring.nameOf(home.part()));
-        home.vetted = true;
-      }
-    } catch (RuntimeException | Error e) {
-      throw Found.thrown(e, "the factory of " + home.address().face(), wiring.nameOf(home.part()));
+    var callback =
+        new Callback(
+            () -> "the factory of " + home.address().face(), () -> wiring.nameOf(home.part()));
+    machine = (Machine<Object>) callback.call(factory);
+    if (!home.vetted) {
+      Object another = callback.call(factory);
+      callback.unwatched(
+          () -> {
+            requireUnshared(machine, another, wiring.nameOf(home.part()));
+            return null;
+          });
+      home.vetted = true;
     }
     awaitsStart = OVERRIDES_START.get(machine.getClass());
   }

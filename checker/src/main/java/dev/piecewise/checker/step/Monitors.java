@@ -14,7 +14,13 @@ public final class Monitors {
   private final List<Monitor> all = new ArrayList<>();
 
   public Monitors(Wiring wiring) {
-    wiring.watches.forEach(watch -> all.add(watch.factory().get()));
+    for (Composition.Watch watch : wiring.watches) {
+      var callback =
+          new Callback(
+              () -> "the factory of the monitor \"" + watch.name() + "\"",
+              () -> wiring.composition.name(watch.scope()));
+      all.add(callback.call(watch.factory()));
+    }
   }
 
   public List<Monitor> all() {

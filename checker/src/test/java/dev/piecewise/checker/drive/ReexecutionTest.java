@@ -218,8 +218,8 @@ class ReexecutionTest {
       assertThat(check.search(search).run(OPTIONS).verdict().passed()).isTrue();
       Result result =
           check.reachesMark("stopped").reaches("never", _ -> false).search(search).run(OPTIONS);
-      assertThat(result.violation().orElseThrow().headline())
-          .isEqualTo("unreached: never reaches never, stopped");
+      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.summary()).endsWith("never reaches never, stopped");
     }
   }
 
@@ -229,9 +229,8 @@ class ReexecutionTest {
     Check check = alone((_, host) -> host.send(0, shared.incrementAndGet()));
     for (Search search : List.of(Search.exhaustive(NO_FAULTS), Search.deep(NO_FAULTS, 5, 5))) {
       Result result = check.search(search).run(OPTIONS);
-      assertThat(result.violation().orElseThrow().kind()).isEqualTo(Kind.NONDETERMINISM);
-      assertThat(check.replay(result.trace().orElseThrow()).violation().orElseThrow().kind())
-          .isEqualTo(Kind.NONDETERMINISM);
+      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.summary()).contains("a run did not repeat");
     }
   }
 
@@ -242,7 +241,8 @@ class ReexecutionTest {
         alone((run, _) -> run.require(shared.incrementAndGet() != 20, "luck"))
             .search(Search.deep(NO_FAULTS, 50, 5))
             .run(OPTIONS.threads(1));
-    assertThat(result.violation().orElseThrow().kind()).isEqualTo(Kind.NONDETERMINISM);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains("a run did not repeat");
   }
 
   @Test

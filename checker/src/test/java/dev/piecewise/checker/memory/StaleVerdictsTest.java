@@ -231,6 +231,13 @@ class StaleVerdictsTest {
   }
 
   @Test
+  void soDoesAGoalThatIsNeverReached() throws Exception {
+    Build build = pass(DECLARED);
+    learn(build, build.check.reachesMark("the moon"), Optional.of(Effort.asDeclared(2)));
+    assertThat(isRemembered(build, DECLARED)).isFalse();
+  }
+
+  @Test
   void aBuildDuringARunShows() throws Exception {
     Path classes = compile();
     var path = new ClassPath(List.of(classes));

@@ -5,7 +5,6 @@ import static dev.piecewise.checker.Violation.Kind.INVARIANT;
 import static dev.piecewise.checker.Violation.Kind.MONITOR;
 import static dev.piecewise.checker.Violation.Kind.PROGRESS;
 import static dev.piecewise.checker.Violation.Kind.REFINEMENT;
-import static dev.piecewise.checker.Violation.Kind.UNREACHED;
 import static dev.piecewise.checker.traps.Toy.A;
 import static dev.piecewise.checker.traps.Toy.B;
 import static dev.piecewise.checker.traps.Toy.START;
@@ -94,7 +93,7 @@ class ClaimTrapsTest extends Trap {
     Check check = check(real("idle", B.at(1), Map.of())).refines(MODEST).within(FRAIL);
 
     assertHolds(check);
-    assertBreaks(check.reaches("a request", view -> !heard(view, A.at(0)).isEmpty()), UNREACHED);
+    assertNeverReaches(check.reaches("a request", view -> !heard(view, A.at(0)).isEmpty()));
     assertBreaks(check.finishes("a request", view -> !heard(view, A.at(0)).isEmpty()), PROGRESS);
   }
 

@@ -61,6 +61,12 @@ abstract class Trap {
     return breaks(check, true, kind);
   }
 
+  final void assertNeverReaches(Check check) {
+    for (boolean reductions : List.of(false, true)) {
+      assertThat(ends(check, reductions, Verdict.INCONCLUSIVE).summary()).contains("never reaches");
+    }
+  }
+
   private Result breaks(Check check, boolean reductions, Violation.Kind kind) {
     Result result = ends(check, reductions, Verdict.VIOLATED);
     assertThat(result.violation().orElseThrow().kind()).as(result.report()).isEqualTo(kind);

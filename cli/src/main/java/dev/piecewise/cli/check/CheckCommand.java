@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
 public final class CheckCommand implements Callable<Integer> {
   private static final Duration USUAL_SLACK_TIME = Duration.ofSeconds(60);
+
+  /** Verifying them takes seconds. */
+  private static final Duration PATIENCE_WITH_PLANS = Duration.ofMinutes(1);
 
   /** With this much for all threads together, the usual exhaustive searches finish early on. */
   private static final Duration LONG_TIME = Duration.ofHours(2);
@@ -100,6 +104,7 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
+  private volatile boolean calledOff;
   private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
@@ -186,23 +191,30 @@ public final class CheckCommand implements Callable<Integer> {
     List<Check> running = selected.stream().map(Catalogue.Entry::check).toList();
     Supplier<List<Argument>> verify =
         () -> plans.stream().map(plan -> new Argument(plan).verifyFor(running)).toList();
-    // Against the clock the searches do not wait for it.
-    var arguments =
-        time == null
-            ? CompletableFuture.completedFuture(verify.get())
-            : CompletableFuture.supplyAsync(verify);
+    // It calls factories, which may never return. Against the clock the searches do not wait for
+    // it.
+    var arguments = CompletableFuture.supplyAsync(verify);
+    if (time == null) {
+      awaited(arguments, PATIENCE_WITH_PLANS);
+    }
     var memory = new Memory(verdicts, this::say);
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
     }
+    Duration left =
+        time == null || calledOff || timeLeft().isNegative() ? Duration.ZERO : timeLeft();
+    Optional<List<Argument>> sound = awaited(arguments, left.plus(options().patience()));
+    if (sound.isEmpty()) {
+      say("\nThe plan was not verified in time. Look for a factory that never returns.");
+    }
     List<String> verified =
-        awaited(arguments).stream().map(argument -> argument.describe(results)).toList();
+        sound.orElse(List.of()).stream().map(argument -> argument.describe(results)).toList();
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
-            : results.stream().allMatch(result -> result.verdict().passed())
+            : sound.isPresent() && results.stream().allMatch(result -> result.verdict().passed())
                 ? Exit.HELD
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
@@ -249,16 +261,18 @@ public final class CheckCommand implements Callable<Integer> {
           () -> unknown.add(Memory.observed(entry)));
     }
     List<Result> fresh = runAll(unknown);
-    boolean calledOff =
-        time != null && !keepGoing && fresh.stream().anyMatch(it -> it.violation().isPresent());
     memory.learn(unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
     fresh.forEach(result -> results.put(result.check().name(), result));
     return selected.stream().map(entry -> results.get(entry.check().name())).toList();
   }
 
-  private static <T> T awaited(CompletableFuture<T> future) {
+  /** Empty if it is not done in time. */
+  private static <T> Optional<T> awaited(CompletableFuture<T> future, Duration time) {
     try {
-      return future.join();
+      return future
+          .thenApply(Optional::of)
+          .completeOnTimeout(Optional.empty(), time.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     } catch (CompletionException wrapper) {
       throw wrapper.getCause() instanceof CompositionError error ? error : wrapper;
     }
@@ -286,7 +300,7 @@ public final class CheckCommand implements Callable<Integer> {
       if (time == null) {
         return Lineup.run(items, threads, tell);
       }
-      results = new Agenda(items, threads, timeLeft(), keepGoing, this::noteCost).run(tell);
+      results = new Agenda(items, threads, timeLeft(), keepGoing, this::noteFind).run(tell);
     }
     noteCost();
     // Violations come last, where they are seen.
@@ -300,6 +314,12 @@ public final class CheckCommand implements Callable<Integer> {
     Check check = entry.check();
     return new Agenda.Item(
         check, options().suite(entry.suite()).progress(line -> board.update(check.name(), line)));
+  }
+
+  /** A find calls the other checks off even if it then does not repeat. */
+  private void noteFind() {
+    calledOff = !keepGoing;
+    noteCost();
   }
 
   /** What this process has used up to the first violation, or else to the end of the search. */

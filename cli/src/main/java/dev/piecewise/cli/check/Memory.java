@@ -98,7 +98,8 @@ final class Memory {
   }
 
   private void noteChanges(Result result, Fingerprints.Hash code) {
-    if (result.violation().isPresent()) {
+    // Telling what has changed calls the factories, so it would throw or hang as they did.
+    if (result.violation().filter(it -> !it.promise().startsWith("the factory of ")).isPresent()) {
       verdicts
           .lastPass(result.check())
           .flatMap(then -> Changes.between(then, code, result.check(), fingerprints))
