@@ -61,7 +61,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B33 | [Eight kinds of fault gave no report, or no trace that replays](bug-33-no-report-or-no-replay.md) | Fixed |
 | B34 | [`check --time` did not end after a find](bug-34-no-end-after-a-find.md) | Fixed |
 | B35 | [Bug 35: `conform` failed a correct store](bug-35-conform-false-alarms.md) | Fixed |
-| B36 | [Real bugs were blamed on models, and unchanged code could "confirm" a failure](bug-36-blame.md) | Partly fixed |
+| B36 | [Real bugs were blamed on models, and unchanged code could "confirm" a failure](bug-36-blame.md) | Fixed |
 | B37 | [A harmless change was a violation](bug-37-a-harmless-change-was-a-violation.md) | Fixed |
 | B38 | [Bug 38: `replay` constructed any class that a file named](bug-38-crafted-excerpt.md) | Fixed |
 | B39 | [A shard that led but could not commit stopped the healthy ones](bug-39-leader-that-cannot-commit.md) | Fixed |

@@ -15,9 +15,23 @@ so the real log could not follow even its first election, and the model was call
 
 **Cost.** Fewer failures are called confirmed. A model that was always too loose is not blamed when new code is the first to show it.
 
-**Left.** Without an earlier pass, a failure to steer still blames the model. `RealTable` still builds its log model without spares, so a diagnosis of that placement check may report the unrelated promise.
 The diagnosis of `too-strict-table-model` now needs three real elections, which steering finds by luck. It was confirmed in 6 of 6 runs on four cores, but in only 2 on the first trace.
 Aiming more often at the nodes that send later gave 4 of 6, and was dropped.
 
-**Review.** An independent review reran the script. After a clean pass, both bugs are blamed on placement. Unchanged code still breaks "members run replicas" with real tables,
-and `known-issues/run B36` shows that. It also plants a bug with no earlier pass, but in one run of each bug the finding was `undecided`, and no model was blamed.
+## Without an earlier pass
+
+**How it showed.** Where the check had never passed, a failure to steer still blamed the model. And unchanged code still broke "members run replicas" once real tables were put back.
+
+**Cause.** The blame moved unless something spoke against it. `RealTable` has replicas only on the nodes of its model, while the model grants a change to any members.
+
+**Fix.** A failure to steer is only a suspicion. The finding is still `too loose` and names the model and its step, but the blame moves only if the check has passed here, the model uses every class that has changed
+since, and no real machine uses any. Otherwise the text and the JSON say that it is not known whose fault it is. Another broken promise no longer moves the blame either.
+Asked for members on other nodes, `RealTable` makes a real change to the nodes that it has, and answers as the model would. Spares would not do, since no client runs on them.
+
+**Tests.** `DriftTest.suspected`, which two tests use, and `CounterpartsTest.realTablesHoldWhenTheDirectoryIsMovedToNodesThatItsModelLacks`. In the case that was kept under `known-issues`,
+`draft-is-announced` was found `too loose` and blamed on placement, and the real tables held.
+
+**Changed tests.** Two tests of `DriftTest` expected the model to be blamed at once. They now expect the code and the doubt first, and the model once it is what has changed.
+`StoreDriftTest.aTooLooseModelIsBlamedInThePlaceOfItsClient` first lets the unchanged check pass, and asserts what it did before.
+
+**Cost.** In a fresh checkout a model that really is too loose is named but not blamed.

@@ -17,6 +17,15 @@ public record Diagnosis(String blames, Optional<Finding> ownModel, Optional<Find
     return new Diagnosis(piece, ownModel, neighbours);
   }
 
+  /** Blames a model that looks too loose, if it is all that has changed since the check passed. */
+  public Diagnosis withChanged(Set<String> models) {
+    return suspect().filter(models::contains).map(this::blaming).orElse(this);
+  }
+
+  private Optional<String> suspect() {
+    return neighbours.filter(it -> it.kind() == Finding.Kind.TOO_LOOSE).map(Finding::blames);
+  }
+
   /**
    * A failure to steer real code is weak evidence. It does not outweigh that the check passed with
    * the same model, and that only real code has changed since.
@@ -40,6 +49,19 @@ public record Diagnosis(String blames, Optional<Finding> ownModel, Optional<Find
         .orElse(this);
   }
 
+  /** A further line about the neighbours if a model is suspected and not blamed, or else empty. */
+  public String doubt() {
+    return suspect()
+        .filter(model -> !model.equals(blames))
+        .map(
+            model ->
+                "\nIt is not known whether the fault is with the %s or with %s."
+                        .formatted(model, blames)
+                    + " The blame moves only if the check has passed here, and just the model has"
+                    + " changed since.")
+        .orElse("");
+  }
+
   /** A report for people, which is empty if there was nothing to find out. */
   public String report() {
     return Stream.concat(ownModel.stream(), neighbours.stream())
@@ -50,6 +72,6 @@ public record Diagnosis(String blames, Optional<Finding> ownModel, Optional<Find
                         .trace()
                         .map(file -> "\nreplay: ./piecewise replay " + file)
                         .orElse(""))
-        .collect(Collectors.joining("\n"));
+        .collect(Collectors.joining("\n", "", doubt()));
   }
 }

@@ -69,8 +69,13 @@ public final class Drift {
       String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
       neighbours = Optional.of(Finding.undecided(why, violation.blames()));
     }
-    return new Diagnosis(
-        neighbours.map(Finding::blames).orElse(violation.blames()), ownModel, neighbours);
+    // A failure to steer real code raises a suspicion. Only what has changed can bear it out.
+    String blames =
+        neighbours
+            .filter(it -> it.kind() != Finding.Kind.TOO_LOOSE)
+            .map(Finding::blames)
+            .orElse(violation.blames());
+    return new Diagnosis(blames, ownModel, neighbours);
   }
 
   /** It has threads of its own, so that they can be abandoned while the diagnosis goes on. */

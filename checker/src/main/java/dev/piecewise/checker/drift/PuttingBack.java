@@ -105,8 +105,8 @@ final class PuttingBack {
     boolean blamedAModel =
         check.surrounding(check.subject()).composition().parts().stream()
             .anyMatch(part -> part.model() && part.name().equals(original.blames()));
-    String blames = (blamedAModel ? run.violation : original).blames();
     boolean same = Steering.isSame(run.violation, original);
+    String blames = (blamedAModel && same ? run.violation : original).blames();
     String text =
         "%s on real code, in %d steps%s, with %s:\n  %s%s"
             .formatted(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,8 +23,13 @@ import java.util.stream.Stream;
  *     other machine
  * @param unchangedModels the neighbours' models that use none of them, if real machines use them
  *     all
+ * @param changedModels the neighbours' models that use all of them, if no real machine uses any
  */
-public record Changes(List<String> classes, boolean onlyInModel, Set<String> unchangedModels) {
+public record Changes(
+    List<String> classes,
+    boolean onlyInModel,
+    Set<String> unchangedModels,
+    Set<String> changedModels) {
   private static final int MOST_SHOWN = 6;
 
   /** Empty if nothing has, so that the search has merely gone further this time. */
@@ -42,27 +48,45 @@ public record Changes(List<String> classes, boolean onlyInModel, Set<String> unc
         ? Optional.empty()
         : Optional.of(
             new Changes(
-                changed, ofModel.containsAll(changed), unchangedModels(changed, check, code)));
+                changed,
+                ofModel.containsAll(changed),
+                unchangedModels(changed, check, code),
+                changedModels(changed, check, code)));
   }
 
   /** A class that no machine uses may be the one that sets a model up. */
   private static Set<String> unchangedModels(List<String> changed, Check check, Fingerprints code) {
-    List<Part> parts = check.surrounding(check.subject()).composition().parts();
-    if (!code.usedBy(machinesOf(parts.stream().filter(part -> !part.model())))
-        .containsAll(changed)) {
-      return Set.of();
-    }
-    return parts.stream()
+    return usedByRealMachines(check, code).containsAll(changed)
+        ? modelsThat(used -> Collections.disjoint(changed, used), check, code)
+        : Set.of();
+  }
+
+  private static Set<String> changedModels(List<String> changed, Check check, Fingerprints code) {
+    return Collections.disjoint(changed, usedByRealMachines(check, code))
+        ? modelsThat(used -> used.containsAll(changed), check, code)
+        : Set.of();
+  }
+
+  private static Set<String> usedByRealMachines(Check check, Fingerprints code) {
+    return code.usedBy(machinesOf(partsOf(check).filter(part -> !part.model())));
+  }
+
+  private static Set<String> modelsThat(
+      Predicate<Set<String>> use, Check check, Fingerprints code) {
+    return partsOf(check)
         .filter(Part::model)
         .map(Part::name)
         .distinct()
         .filter(
             name ->
-                Collections.disjoint(
-                    changed,
+                use.test(
                     code.usedBy(
-                        machinesOf(parts.stream().filter(part -> part.name().equals(name))))))
+                        machinesOf(partsOf(check).filter(part -> part.name().equals(name))))))
         .collect(Collectors.toSet());
+  }
+
+  private static Stream<Part> partsOf(Check check) {
+    return check.surrounding(check.subject()).composition().parts().stream();
   }
 
   private static List<Class<?>> machinesOf(Piece piece) {

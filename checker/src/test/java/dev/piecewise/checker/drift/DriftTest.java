@@ -99,6 +99,16 @@ class DriftTest {
     return finding;
   }
 
+  /** The server model is named at once, but blamed only if it is what has changed. */
+  private static Finding suspected(Diagnosis diagnosis) {
+    neighbours(diagnosis, Finding.Kind.TOO_LOOSE, "client");
+    assertThat(diagnosis.report()).contains("not known whether the fault is with the server model");
+    neighbours(diagnosis.withChanged(Set.of("store model")), Finding.Kind.TOO_LOOSE, "client");
+    Diagnosis borneOut = diagnosis.withChanged(Set.of("server model"));
+    assertThat(borneOut.report()).doesNotContain("not known");
+    return neighbours(borneOut, Finding.Kind.TOO_LOOSE, "server model");
+  }
+
   @Test
   void aRealBugIsConfirmedThroughEveryLayerWithATraceThatReplays() {
     Check check = against(SERVER_MODEL, client("yes", PANICS));
@@ -114,7 +124,7 @@ class DriftTest {
   @Test
   void aModelThatAllowsTooMuchIsNamedWithItsFirstImpossibleStep() {
     Check check = against(serverModel(saysLater(CLIENT, "yes", "no")), client("no", PANICS));
-    assertThat(neighbours(diagnose(check), Finding.Kind.TOO_LOOSE, "server model").text())
+    assertThat(suspected(diagnose(check)).text())
         .contains("could not follow", "send \"no\"", "no proof")
         .doesNotContain("send \"yes\"");
   }
@@ -130,7 +140,7 @@ class DriftTest {
     Check check =
         against(serverModel(maybe), client("yes", (_, _) -> {}))
             .finishes("it hears", view -> view.at(CLIENT, Toy.class).heard.contains("yes"));
-    neighbours(diagnose(check), Finding.Kind.TOO_LOOSE, "server model");
+    suspected(diagnose(check));
   }
 
   @Test

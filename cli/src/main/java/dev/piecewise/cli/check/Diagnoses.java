@@ -55,8 +55,10 @@ final class Diagnoses {
       Optional<Changes> changes = memory.changesOf(result.check());
       if (changes.isPresent()) {
         diagnosis =
-            diagnosis.withUnchanged(
-                changes.get().unchangedModels(), result.violation().orElseThrow().blames());
+            diagnosis
+                .withUnchanged(
+                    changes.get().unchangedModels(), result.violation().orElseThrow().blames())
+                .withChanged(changes.get().changedModels());
       }
       if (result.violation().orElseThrow().kind() == Violation.Kind.REFINEMENT
           && changes.filter(Changes::onlyInModel).isPresent()) {
@@ -87,14 +89,16 @@ final class Diagnoses {
       memory
           .changesOf(result.check())
           .ifPresent(it -> it.classes().forEach(into.putArray("changed")::add));
-      diagnosis.ownModel().ifPresent(it -> describe(it, into.putObject("own_model")));
-      diagnosis.neighbours().ifPresent(it -> describe(it, into.putObject("neighbours")));
+      diagnosis.ownModel().ifPresent(it -> describe(it, "", into.putObject("own_model")));
+      diagnosis
+          .neighbours()
+          .ifPresent(it -> describe(it, diagnosis.doubt(), into.putObject("neighbours")));
     }
   }
 
-  private static void describe(Finding finding, ObjectNode into) {
+  private static void describe(Finding finding, String doubt, ObjectNode into) {
     into.put("finding", CheckCommand.word(finding.kind()))
-        .put("text", finding.text())
+        .put("text", finding.text() + doubt)
         .put("trace", finding.trace().map(file -> file.toAbsolutePath().toString()).orElse(null));
   }
 }

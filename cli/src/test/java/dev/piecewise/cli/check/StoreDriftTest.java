@@ -49,8 +49,11 @@ class StoreDriftTest {
 
   @Test
   void aTooLooseModelIsBlamedInThePlaceOfItsClient() throws Exception {
-    JsonNode check =
-        failure(plant("too-loose-table-model"), "participant.refines-shard.stale-leader");
+    String name = "participant.refines-shard.stale-leader";
+    var unchanged = new Overlay(Files.createDirectory(folder.resolve("nothing")));
+    assertThat(run(unchanged, "check", name, "--threads", "4").code).isZero();
+
+    JsonNode check = failure(plant("too-loose-table-model"), name);
     assertThat(check.get("blames").asText()).isEqualTo("table model");
     assertThat(check.at("/neighbours/finding").asText()).isEqualTo("too loose");
     assertThat(check.at("/neighbours/text").asText())

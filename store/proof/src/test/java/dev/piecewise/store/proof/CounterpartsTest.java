@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** A counterpart that is wrongly put together would "confirm" whatever it was asked about. */
@@ -37,6 +38,15 @@ class CounterpartsTest {
         .map(
             check ->
                 DynamicTest.dynamicTest(check.name(), () -> holds(drift.withoutModels(check))));
+  }
+
+  @Test
+  void realTablesHoldWhenTheDirectoryIsMovedToNodesThatItsModelLacks() {
+    Check cast = Drift.find("placement.anything.short-of-nodes+real-1", Suite.all()).orElseThrow();
+    Result result =
+        cast.search(Search.deep(Bounds.standard().crashes(1).mishaps(4), 40, 1500))
+            .run(Options.standard().threads(4).traces(Path.of("target", "traces")));
+    assertThat(result.verdict().passed()).as(result.report()).isTrue();
   }
 
   private static void holds(Check real) {

@@ -38,9 +38,11 @@ final class RealTable implements Counterpart.Portrait {
 
   private static Piece onALogModel(TableModel model) {
     Contents opening = model.committed();
+    List<Integer> nodes = model.nodes();
     Piece replicas =
-        Piece.real("table").bind(_ -> new Opened(opening), Table.REPLICA, Log.CLIENT, Copying.PEER);
-    for (int node : model.nodes()) {
+        Piece.real("table")
+            .bind(_ -> new Opened(opening, nodes), Table.REPLICA, Log.CLIENT, Copying.PEER);
+    for (int node : nodes) {
       replicas = replicas.start(Table.REPLICA.at(node, model.name()));
     }
     return RealTables.stacked(
@@ -62,13 +64,23 @@ final class RealTable implements Counterpart.Portrait {
     return new TableModel(name, nodes, contents);
   }
 
-  /** A real replica of a table that holds some rows at position 0, even on an emptied disk. */
+  /**
+   * A real replica of a table that holds some rows at position 0, even on an emptied disk.
+   *
+   * <p>The model grants any members, and stays on its own nodes. No client runs anywhere else, so
+   * when other nodes are asked for, the real table makes a change to the nodes that it has.
+   */
   private static final class Opened implements Machine<Object> {
     private final Contents opening;
     private final TableReplica replica = new TableReplica(SETTINGS);
+    private final List<Integer> nodes;
 
-    Opened(Contents opening) {
+    /** The latest request for members, if it names other nodes and has no answer. Or null. */
+    private Table.ChangeMembers elsewhere;
+
+    Opened(Contents opening, List<Integer> nodes) {
       this.opening = opening;
+      this.nodes = nodes;
     }
 
     @Override
@@ -83,7 +95,24 @@ final class RealTable implements Counterpart.Portrait {
 
     @Override
     public void receive(Object message, Context context) {
-      replica.receive(message, context);
+      switch (message) {
+        case Table.ChangeMembers change -> {
+          elsewhere = nodes.containsAll(change.members()) ? null : change;
+          replica.receive(
+              elsewhere == null
+                  ? change
+                  : new Table.ChangeMembers(change.reign(), nodes, change.epoch()),
+              context);
+        }
+        case Log.MembersChanged(long reign, _, long epoch)
+            when elsewhere != null && elsewhere.reign() == reign && elsewhere.epoch() == epoch -> {
+          context.send(
+              context.self(Table.CLIENT),
+              new Table.MembersChanged(reign, elsewhere.members(), epoch));
+          elsewhere = null;
+        }
+        default -> replica.receive(message, context);
+      }
     }
 
     @Override
