@@ -106,7 +106,7 @@ The judgements come from reading the changes; the review did not plant bugs to c
 | Change | What was lost | What would restore it |
 |---|---|---|
 | `DeterminismTest` lets any class that implements `Context` keep a `Context` or a `Disk` (41b3f7e) | Only one class needs this. A machine that also implemented `Context` could keep either unnoticed | Exempt `ReplicaProcess.Readdressed` alone |
-| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Demand that the surviving half of an acknowledged `MSET` is either kept or listed |
+| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Restored with [B27](bug-27-recover-does-not-list.md): it demands that the surviving half of an acknowledged `MSET` is either kept or listed |
 | `OperatorTest` was deleted with `--accept-risk` | Its subject is gone. But it also showed that the invariant "no quorum would elect a log that lacks a commit" can fail, and no test or committed trace names that invariant now | A trace of a planted bug that breaks it |
 | `Vouching` was deleted | `replication.forced-restart*` demands the same progress of the new mechanism, but not replication's invariants before the restart. It was also the one check that is recorded as having found `reply-of-an-earlier-term` by search, so `benchmarks/data/bugs-runs.csv` credits a check that is gone | Search for that bug again. Its schedule still guards it |
 | `RollCallChecks` was deleted, and for some commits nothing replaced it | `placement.topology-sync` has the same bound of one node, and adds old disks. It does not demand that the exchange ends while one node is gone for good, as `placement.short-roll-call` did. Other checks demand that nodes end up informed, but the directory can see to that | Demand it with one node gone and no directory |
@@ -196,10 +196,10 @@ An independent review read these against faa236d.
 | Change | Judgement |
 |---|---|
 | `DamageChecks` drops two limits on damage, and `two-lost-logs-at-any-time` always runs | Stricter |
-| `ForcedRestartChecks` has two more checks | As strict. None of them salvages |
+| `ForcedRestartChecks` has two more checks | As strict. None of them salvages. `replication.forced-restart.salvage` was added later, and found [B118](bug-118-copy-of-a-salvage.md) |
 | `FormerReplicaChecks` demands the mark of the new mechanism in place of the old one's | As strict, with the same invariants |
 | `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
-| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
+| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out, so `DeposedLeaderTest` was added later, which does |
 | Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
 # The fixes for damaged disks
 
@@ -254,8 +254,11 @@ table unsaved, and `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` al
 during that rest, and then answered a request that had not been passed on. With time frozen it failed each time. It now freezes time and lets the rest end, with the same inputs and assertions. An independent
 review found it as strict, and saw it fail when refusals are misplaced.
 
-That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It has failed only with an added sleep, and is unchanged. Holding the event loops
-until the bytes are sent would remove the race.
+That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It had failed only with an added sleep. It now holds the node's event loops
+until the bytes are sent, so they are there when the connection is accepted. Its requests and assertions are the same, and it has two more for `PIECEWISE PROVE`.
+
+`DriftTest.slackIsWhatOnlyTheModelDoes` gave the model half a second in which to show both of its answers. It now doubles its time, up to 192 s, while the model has shown fewer than two
+or the real piece has had fewer than 100 runs. The assertion is the same, and a report that had its runs is judged at once.
 
 # Other changes since faa236d
 

@@ -6,6 +6,7 @@ import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.plan.Argument;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
@@ -13,6 +14,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -31,10 +35,12 @@ public final class CheckTests {
   }
 
   public static Stream<DynamicTest> of(Suite suite, Options options) {
+    Map<String, Check> listed = Suite.byName(suite.checks());
     return Stream.concat(
         suite.plans().stream()
-            .map(plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> assertSound(plan))),
-        Suite.byName(suite.checks()).values().stream()
+            .map(
+                plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> verify(plan, listed))),
+        listed.values().stream()
             .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
             .map(
                 check ->
@@ -42,13 +48,13 @@ public final class CheckTests {
                         check.name(), () -> assertPasses(check, options.suite(suite.getClass())))));
   }
 
-  /** Verifying takes seconds, but it calls factories, which may never return. */
-  private static void assertSound(Plan plan) {
+  /** A plan may also rest on the checks of other suites, which have tests of their own. */
+  private static void verify(Plan plan, Map<String, Check> listed) {
+    var running = new HashMap<>(listed);
+    plan.checks().forEach(check -> running.putIfAbsent(check.name(), check));
+    // This takes seconds, but it calls factories, which may never return.
     Assertions.assertTimeoutPreemptively(
-        Duration.ofMinutes(5),
-        () -> {
-          plan.verify();
-        });
+        Duration.ofMinutes(5), () -> new Argument(plan).verifyFor(List.copyOf(running.values())));
   }
 
   public static Result assertPasses(Check check, Options options) {

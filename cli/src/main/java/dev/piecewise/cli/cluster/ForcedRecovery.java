@@ -3,13 +3,14 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
-import dev.piecewise.store.server.node.RecoveryState.WaitingTransaction;
+import dev.piecewise.store.server.node.Remains;
 import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,8 +58,11 @@ final class ForcedRecovery {
   interface Listener {
     void forcing(Forced group);
 
-    /** It will be aborted if the forced shard has lost its vote, though it may have committed. */
-    void atRisk(WaitingTransaction transaction);
+    void restoringTopology(int from);
+
+    void atRisk(Losses.Transaction transaction);
+
+    void unknown(Losses.Unknown writes);
   }
 
   private final Survey cluster;
@@ -66,6 +70,7 @@ final class ForcedRecovery {
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
+  private final Losses losses;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
@@ -81,6 +86,8 @@ final class ForcedRecovery {
   /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
   private boolean pastReturn;
 
+  private boolean membersRestored;
+
   /** The declaration that has had no outcome yet, or null. */
   private Petition removal;
 
@@ -92,6 +99,7 @@ final class ForcedRecovery {
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
+    losses = new Losses((node, step) -> call(node, step, Remains.class), listener);
   }
 
   void run() throws InterruptedException {
@@ -125,30 +133,83 @@ final class ForcedRecovery {
     }
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+    if (newest.epoch() == Chart.NONE.epoch()) {
+      restoreTopology();
+      return Optional.of("a topology");
+    }
+    requireAccountedFor(newest);
     long needed = Math.min(epochSeen, newest.epoch());
     epochSeen = newest.epoch();
     if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
-      return Optional.of("the nodes to agree on the topology");
+      return Optional.of(
+          "the nodes to agree on the topology, which they never do if their folders are of"
+              + " different histories");
     }
     List<SurvivingReplicas> leaderless =
         newest.groups().stream().map(this::survivorsOf).filter(it -> !it.isServing()).toList();
     trackElections(leaderless);
+    leaderless.forEach(this::requireOneHistory);
     if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == Group.DIRECTORY) {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
     }
     if (!lossDeclared || !newest.removed().containsAll(lost)) {
-      declareLoss();
+      // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
+      lossDeclared = declare(pastReturn && !lost.isEmpty() ? "ABANDONED" : "LOST", lost);
       return Optional.of("the lost nodes to be removed");
+    }
+    if (!membersRestored && lacksAMember(survivorsOf(newest.groups().getFirst()))) {
+      membersRestored = declare("ABANDONED", List.of());
+      return Optional.of("the directory to take its members back");
     }
     // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
     if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
       return Optional.of("every survivor to exclude the lost nodes");
     }
-    recoverShards(leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList());
+    recoverShards(
+        leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList(), newest);
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  private void requireOneHistory(SurvivingReplicas survivors) {
+    Instant since = leaderlessSince.get(survivors.group().group());
+    List<List<Integer>> rivals = survivors.rivals();
+    if (!rivals.isEmpty() && since != null && Instant.now().isAfter(since.plus(FAIR_TRY))) {
+      throw new Exit(
+          Exit.FAILED,
+          ("the replicas of group %s on nodes %s and %s have different histories, as after a"
+                  + " restore. Move the folders of the history that you give up away, start their"
+                  + " nodes on empty ones, and run recover again.")
+              .formatted(
+                  Group.nameOf(survivors.group().group()), rivals.getFirst(), rivals.getLast()));
+    }
+  }
+
+  /** No node has a copy of its own, so it is read from the directory's best replica. */
+  private void restoreTopology() {
+    List<Integer> nodes = List.copyOf(states.keySet());
+    SurvivingReplicas directory = survivorsOf(new GroupHosts(Group.DIRECTORY, nodes, null));
+    if (directory.nodes().equals(nodes)) {
+      int from = directory.best().orElseThrow().node();
+      listener.restoringTopology(from);
+      ask(from, List.of("CHART"), List.of());
+    } else {
+      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
+    }
+  }
+
+  /** The topology may name nodes that the survey did not know of. */
+  private void requireAccountedFor(RecoveryState newest) {
+    for (GroupHosts group : newest.groups()) {
+      for (int node : group.hosts()) {
+        if (node >= cluster.config().nodes().size()) {
+          throw new Exit(
+              Exit.INCONCLUSIVE, "the topology has node " + node + " too. Run recover again.");
+        }
+      }
+    }
   }
 
   /** Once a node is removed, nothing that it says counts. */
@@ -162,18 +223,24 @@ final class ForcedRecovery {
     }
   }
 
-  /** The directory agrees only once it has missed the nodes itself. They may wake meanwhile. */
-  private void declareLoss() throws InterruptedException {
+  /** Returns whether the directory has taken the declaration. */
+  private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
     if (removal == null) {
-      String verb = pastReturn ? "ABANDONED" : "LOST";
-      removal = new Petition(Stream.concat(Stream.of(verb), lost.stream()).toList(), secret);
+      removal = new Petition(Stream.concat(Stream.of(verb), nodes.stream()).toList(), secret);
     }
     Ruling ruling = removal.put(cluster, ONE_TRY);
-    if (ruling.result() != Ruling.State.PENDING) {
-      Petition.requireDone(ruling);
-      lossDeclared = true;
-      removal = null;
+    if (ruling.result() == Ruling.State.PENDING) {
+      return false;
     }
+    Petition.requireDone(ruling);
+    removal = null;
+    return true;
+  }
+
+  /** An interrupted run may have restarted it without a node that has since come back. */
+  private static boolean lacksAMember(SurvivingReplicas directory) {
+    return directory.logs().stream()
+        .anyMatch(log -> log.leading() && !log.voters().containsAll(directory.nodes()));
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -236,28 +303,24 @@ final class ForcedRecovery {
       }
       return false;
     }
-    int child = views.getFirst().child();
-    return views.stream().anyMatch(OpenSplit::childWaits)
-        || newest.groups().stream()
-            .filter(group -> group.group() == child)
-            .anyMatch(group -> lost.containsAll(group.hosts()));
+    return views.stream().anyMatch(OpenSplit::childWaits);
   }
 
-  /** Shards that lose nothing go first, so that they can say what they await from the others. */
-  private void recoverShards(List<SurvivingReplicas> leaderless) {
+  /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */
+  private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest) {
     List<SurvivingReplicas> intact =
         leaderless.stream().filter(shard -> shard.loss() == Loss.NONE_EXPECTED).toList();
     if (!intact.isEmpty()) {
       intact.stream().filter(this::isDue).forEach(this::force);
     } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
       List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
-      List<Integer> shards = due.stream().map(it -> it.group().group()).toList();
-      if (!due.isEmpty()) {
-        for (int node : states.keySet()) {
-          ask(node, List.of("WAITING"), shards).waiting().forEach(listener::atRisk);
-        }
+      List<SurvivingReplicas> all = newest.groups().stream().map(this::survivorsOf).toList();
+      if (due.isEmpty() || losses.areListed(all)) {
+        due.forEach(this::force);
+      } else {
+        // This may take long, so the shards are looked at again before any is forced.
+        losses.list(all);
       }
-      due.forEach(this::force);
     }
   }
 
@@ -286,12 +349,16 @@ final class ForcedRecovery {
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
+    return call(node, Stream.concat(step.stream(), nodes.stream()).toList(), RecoveryState.class);
+  }
+
+  private <T> T call(int node, List<?> step, Class<T> answer) {
     var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
-    Stream.concat(step.stream(), nodes.stream()).forEach(word -> command.add(word.toString()));
+    step.forEach(word -> command.add(word.toString()));
     try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
-        return Json.read(json, RecoveryState.class);
+        return Json.read(json, answer);
       }
       throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
     } catch (IOException _) {

@@ -76,7 +76,7 @@ public final class Coordinator implements Machine<Object> {
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Shard.Reply reply -> hear(reply, context);
-      case ShardMap map -> adopt(routes.map().with(map), context);
+      case ShardMap map -> adopt(withKnownNodes(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);
     }
     moveOn(context);
@@ -105,6 +105,7 @@ public final class Coordinator implements Machine<Object> {
       case Shard.Keys keys -> jobs.hear(keys.attempt(), reply, context);
       case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);
       case Shard.Sealed(long below) -> attempts.sealed(below);
+      case Shard.Aged(int shard, long generation) -> routes.aged(shard, generation);
       case Shard.Overloaded(int shard) -> routes.pause(shard);
       case Shard.Rerouted(ShardMap.Range route) -> adopt(routes.map().with(route), context);
       case Shard.Relocated(ShardMap.Owner owner) -> adopt(routes.map().with(owner), context);
@@ -116,6 +117,18 @@ public final class Coordinator implements Machine<Object> {
         admission.heardOf(hint.shard(), context);
       }
     }
+  }
+
+  /**
+   * The topology replaces the routes that only shards have told of, since a forced recovery may
+   * have undone their splits. If it has not, the parent tells the route again.
+   */
+  private ShardMap withKnownNodes(ShardMap topology) {
+    ShardMap map = topology;
+    for (ShardMap.Owner owner : routes.map().owners()) {
+      map = map.with(owner);
+    }
+    return map;
   }
 
   private void adopt(ShardMap map, Context context) {

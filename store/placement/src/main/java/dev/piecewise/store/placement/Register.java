@@ -28,7 +28,7 @@ final class Register {
   private static final long EPOCHS_SKIPPED = 1 << 20;
 
   /** A write on its way, with what it will make true and what may then be said. */
-  private record Unwritten(Chart chart, List<Post.Relay> answers) {}
+  private record Unwritten(Chart chart, Eras eras, List<Post.Relay> answers) {}
 
   private final long reign;
   private final int mostReceipts;
@@ -44,6 +44,8 @@ final class Register {
 
   private Chart committed;
   private Chart draft;
+  private Eras committedEras;
+  private Eras draftEras;
   private long writes;
   private long confirmations;
 
@@ -52,6 +54,8 @@ final class Register {
     mostReceipts = settings.mostReceipts();
     committed = Rows.chartIn(rows, founding);
     draft = committed;
+    committedEras = Rows.erasIn(rows);
+    draftEras = committedEras;
     Rows.valuesIn(rows, Receipt.class).forEach(receipt -> receipts.put(receipt.serial(), receipt));
   }
 
@@ -63,22 +67,44 @@ final class Register {
     return draft;
   }
 
+  Eras committedEras() {
+    return committedEras;
+  }
+
+  Eras draftEras() {
+    return draftEras;
+  }
+
+  void put(Eras eras) {
+    if (!eras.equals(draftEras)) {
+      draftEras = eras;
+      edits.add(new Disk.Put(Rows.ERAS, eras));
+    }
+  }
+
   boolean hasRoom() {
     return unwritten.size() < MOST_UNWRITTEN;
   }
 
   void putMember(int id, Member.Addresses addresses, Member.Role role) {
-    long epoch = draft.epoch() + 1;
-    put(new Chart(epoch, List.of(new Member(id, epoch, addresses, role)), List.of()));
+    Member.Presence presence =
+        draft.member(id).map(Member::presence).orElse(Member.Presence.STEADY);
+    put(new Member(id, draft.epoch() + 1, addresses, role, presence));
+  }
+
+  void putPresence(Member member, Member.Presence presence) {
+    put(new Member(member.id(), draft.epoch() + 1, member.addresses(), member.role(), presence));
+  }
+
+  private void put(Member member) {
+    put(new Chart(member.epoch(), List.of(member), List.of()));
   }
 
   /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */
   void skipEpochs() {
     long epoch = draft.epoch() + EPOCHS_SKIPPED;
     Member any = draft.members().getFirst();
-    put(
-        new Chart(
-            epoch, List.of(new Member(any.id(), epoch, any.addresses(), any.role())), List.of()));
+    put(new Member(any.id(), epoch, any.addresses(), any.role(), any.presence()));
   }
 
   /** Stamps the group with the next epoch. */
@@ -160,7 +186,7 @@ final class Register {
   void flush(Context context) {
     if (!edits.isEmpty() || (!answers.isEmpty() && !unwritten.isEmpty())) {
       ask(new Table.Write(reign, ++writes, edits), context);
-      unwritten.add(new Unwritten(draft, List.copyOf(answers)));
+      unwritten.add(new Unwritten(draft, draftEras, List.copyOf(answers)));
     } else {
       answers.forEach(answer -> send(answer, context));
     }
@@ -172,6 +198,7 @@ final class Register {
   List<Post.Relay> written() {
     Unwritten write = unwritten.removeFirst();
     committed = write.chart();
+    committedEras = write.eras();
     return write.answers();
   }
 

@@ -11,10 +11,12 @@ final class Follower {
   private final StoredLog log;
   private final Delivery client;
   private final int leader;
-  private final EntrySizes sizes = new EntrySizes();
 
   /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
   private long verified;
+
+  /** From this index on, the two logs have different origins, whatever their terms say. */
+  private long fork;
 
   private long round;
   private long forgettable;
@@ -35,7 +37,11 @@ final class Follower {
   }
 
   void onAppend(Raft.Append append, Context context) {
-    if (!log.holds(append.previous())) {
+    fork = log.history().forkFrom(append.history());
+    if (log.holds(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
+      refuse(Math.max(append.previous().index(), append.commit()), context);
+      return;
+    } else if (!holds(append.previous())) {
       reject(append.previous(), context);
       return;
     }
@@ -61,18 +67,36 @@ final class Follower {
    * The old log is given up only once the client durably holds what replaces it: it may be one of
    * the two copies of a committed entry.
    */
-  void onInstall(Mark base, Context context) {
-    if (!log.holds(base.point()) && client.hasSaved(base.position())) {
+  void onInstall(Mark base, History history, Context context) {
+    fork = log.history().forkFrom(history);
+    boolean replacesAll =
+        base.index() > log.lastIndex() && base.position() > log.positionAt(log.lastIndex());
+    if (!replacesAll && self.hasCommittedFrom(fork, context.disk())) {
+      refuse(base.index(), context);
+      return;
+    }
+    if (!holds(base.point()) && client.hasSaved(base.position())) {
       log.restartFrom(base, context.disk());
+      fork = log.history().forkFrom(history);
       context.mark("snapshot installed");
     }
-    if (log.holds(base.point())) {
+    if (holds(base.point())) {
       verify(base.index(), context);
       log.commitUpTo(base.index());
     } else {
       client.fetch(leader, base.position(), context);
     }
     acknowledge(context);
+  }
+
+  private boolean holds(Point point) {
+    return point.index() < fork && log.holds(point);
+  }
+
+  private void refuse(long index, Context context) {
+    context.mark("leader of another history");
+    self.becomeSuspect();
+    self.send(leader, new Raft.Foreign(self.term(), self.witness(), index), context);
   }
 
   void acknowledge(Context context) {
@@ -85,11 +109,10 @@ final class Follower {
    * lost on the way: it tries again at its next beat, and in the end sends a snapshot instead.
    */
   private List<Entry> admit(List<Entry> entries, Context context) {
-    if (!entries.isEmpty() && client.isSwamped(sizes)) {
+    if (!entries.isEmpty() && client.isSwamped()) {
       context.mark("entries refused");
       return List.of();
     }
-    entries.forEach(sizes::weigh);
     return entries;
   }
 
@@ -99,7 +122,7 @@ final class Follower {
     for (int i = 0; i < entries.size(); i++) {
       long before = point.index();
       point = entries.get(i) instanceof Mark mark ? mark.point() : point.next();
-      if (!log.holds(point)) {
+      if (!holds(point)) {
         Require.that(before >= verified, "a leader never changes its own log");
         if (before < log.lastIndex()) {
           context.mark("entries overwritten");
@@ -116,7 +139,8 @@ final class Follower {
   }
 
   private void reject(Point missing, Context context) {
-    long hint = log.lastCandidateMatch(new Point(missing.index() - 1, missing.term()));
+    long below = log.holds(missing) ? fork : missing.index();
+    long hint = log.lastCandidateMatch(new Point(below - 1, missing.term()));
     var reply = new Raft.Rejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
     self.send(leader, reply, context);
   }

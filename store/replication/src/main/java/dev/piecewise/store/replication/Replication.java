@@ -14,6 +14,12 @@ public final class Replication {
   /** The types that a replica stores, besides its client's commands. */
   public static final List<Class<?>> STORED_TYPES = List.of(Entry.class);
 
+  /** The pool for the entries that a node's replicas keep on disk for followers that lag. */
+  public static final String KEPT_LOG = "kept log";
+
+  /** The pool for the commands that wait for the clients of a node's replicas. */
+  public static final String REPLAY_MEMORY = "replay";
+
   private Replication() {}
 
   /**
@@ -31,7 +37,7 @@ public final class Replication {
    * would have if a first leader had committed one command, and all had saved and forgotten it.
    */
   public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
-    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of());
+    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of(), History.NONE);
     return Map.of(StoredLog.BASE, base, Standing.TERM, base.term());
   }
 

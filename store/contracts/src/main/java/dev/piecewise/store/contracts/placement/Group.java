@@ -97,6 +97,11 @@ public record Group(
     return task.orElse(null) instanceof Moving moving ? moving.to() : members;
   }
 
+  /** The nodes that its move is bringing in. */
+  public List<Integer> newcomers() {
+    return destination().stream().filter(node -> !members.contains(node)).toList();
+  }
+
   public ShardMap.Owner owner() {
     return new ShardMap.Owner(id, hosts(), epoch);
   }
@@ -122,10 +127,16 @@ public record Group(
     return new Group(id, epoch, share, destination(), epoch, pin, Optional.empty());
   }
 
-  /** With these slots, and no task. */
+  /** With these slots. That ends a child's birth, but not a parent's move. */
   public Group owning(Share slots) {
     return new Group(
-        id, epoch, Optional.of(slots), members, membersEpoch, pinned, Optional.empty());
+        id,
+        epoch,
+        Optional.of(slots),
+        members,
+        membersEpoch,
+        pinned,
+        task.filter(it -> it instanceof Moving));
   }
 
   public Group inEpoch(long stamp) {

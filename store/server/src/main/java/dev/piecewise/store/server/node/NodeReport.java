@@ -70,6 +70,8 @@ public record NodeReport(
        * It has no log, or only part of one: its disk was lost or damaged, or the replica is new.
        */
       NO_LOG,
+      /** Its folder is a copy, or its node has a new address, and no leader has yet cleared it. */
+      COPIED_LOG,
       /** Its own table, or the topology, shows that its log lacks a commit. */
       OLD_LOG,
       /** It has started on a log that may be an old one, and no leader has yet cleared it. */
@@ -83,9 +85,9 @@ public record NodeReport(
       return state == State.CAUGHT_UP;
     }
 
-    /** Whether its leader has registered another process for its node, and it has yet to hear. */
-    public boolean isFencedBy(Replica leader, int node) {
-      return epochs.getOrDefault(node, 0L) < leader.epochs.getOrDefault(node, 0L);
+    /** Whether a fellow has registered another process for its node, and it has yet to hear. */
+    public boolean isFencedBy(Replica fellow, int node) {
+      return epochs.getOrDefault(node, 0L) < fellow.epochs.getOrDefault(node, 0L);
     }
   }
 }

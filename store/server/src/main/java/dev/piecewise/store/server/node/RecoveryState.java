@@ -1,5 +1,8 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.replication.History;
 import java.util.List;
 
 /**
@@ -12,7 +15,6 @@ import java.util.List;
  * @param holders the nodes that may be given replicas
  * @param groups those that must have a leader, the directory first
  * @param splits those in which the parent has been told to hand its slots over
- * @param waiting empty, except in reply to the step {@code WAITING}
  */
 public record RecoveryState(
     long epoch,
@@ -22,8 +24,7 @@ public record RecoveryState(
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
-    List<OpenSplit> splits,
-    List<WaitingTransaction> waiting) {
+    List<OpenSplit> splits) {
 
   /**
    * A split whose end the topology does not show, and what this node knows of its child. Neither
@@ -33,19 +34,12 @@ public record RecoveryState(
       int parent, int child, long epoch, boolean childServes, boolean childWaits) {}
 
   /**
-   * An undecided transaction that needs the vote of a shard which is about to be forced.
-   *
-   * @param id the client's, or null if it has none or it is on another shard
-   * @param keys those on this shard
-   */
-  public record WaitingTransaction(String attempt, String id, int shard, List<String> keys) {}
-
-  /**
    * Where the topology puts one group.
    *
    * @param hosts the members, and the nodes that a move is bringing in
+   * @param slots those that it may have served, or null if there are none
    */
-  public record GroupHosts(int group, List<Integer> hosts) {}
+  public record GroupHosts(int group, List<Integer> hosts, Span slots) {}
 
   /**
    * How much one replica holds.
@@ -57,6 +51,7 @@ public record RecoveryState(
    * @param stored the position at the end of its log
    * @param applied the position of its table
    * @param exactFrom until its table reaches this position, some rows are ahead of the rest
+   * @param origin the last of its history that has committed, or null
    */
   public record ReplicaLog(
       int group,
@@ -75,10 +70,21 @@ public record RecoveryState(
       long forgotten,
       long stored,
       long applied,
-      long exactFrom) {
+      long exactFrom,
+      History history,
+      Origin origin) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;
+    }
+
+    /** Whether it has gone on beyond a point at which another replica began a new history. */
+    public boolean isOutdoneBy(ReplicaLog other) {
+      return other.origin != null
+          && !history.includes(other.origin)
+          && ((origin != null && !other.history.includes(origin))
+              || (stored > other.origin.position()
+                  && (other.whole() || applied > other.origin.position())));
     }
   }
 }
