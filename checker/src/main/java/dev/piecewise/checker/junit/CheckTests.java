@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,9 @@ public final class CheckTests {
   private static void verify(Plan plan, Map<String, Check> listed) {
     var running = new HashMap<>(listed);
     plan.checks().forEach(check -> running.putIfAbsent(check.name(), check));
-    new Argument(plan).verifyFor(List.copyOf(running.values()));
+    // This takes seconds, but it calls factories, which may never return.
+    Assertions.assertTimeoutPreemptively(
+        Duration.ofMinutes(5), () -> new Argument(plan).verifyFor(List.copyOf(running.values())));
   }
 
   public static Result assertPasses(Check check, Options options) {
