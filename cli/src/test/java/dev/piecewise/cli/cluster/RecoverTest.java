@@ -176,7 +176,7 @@ class RecoverTest {
       cluster.await("both are repaired", it -> it.heldBy(5) == 2 && it.allHealthy());
       try (var client = cluster.connect(4)) {
         assertThat(insist(client, "EXISTS", "b")).isEqualTo(new Reply.Numeral(0));
-        if (!insist(client, "EXISTS", "a").equals(new Reply.Numeral(1))) {
+        if (!insist(client, "DEL", "a").equals(new Reply.Numeral(1))) {
           assertThat(said).containsPattern("UNCERTAIN.* keys \\[a] on shard 1");
         }
         assertThat(insist(client, "DEL", "{a}alone", "b")).isEqualTo(new Reply.Numeral(1));
