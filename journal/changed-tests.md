@@ -196,10 +196,10 @@ An independent review read these against faa236d.
 | Change | Judgement |
 |---|---|
 | `DamageChecks` drops two limits on damage, and `two-lost-logs-at-any-time` always runs | Stricter |
-| `ForcedRestartChecks` has two more checks | As strict. None of them salvages |
+| `ForcedRestartChecks` has two more checks | As strict. None of them salvages. `replication.forced-restart.salvage` was added later, and found [B118](bug-118-copy-of-a-salvage.md) |
 | `FormerReplicaChecks` demands the mark of the new mechanism in place of the old one's | As strict, with the same invariants |
 | `SurvivingReplicasTest`, `RetirementChecks`, `MembershipTest` and `schema.txt` | They only follow new signatures and formats |
-| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out |
+| Patches were fitted to the new code | Faithful, but for `two-lost-logs-elect`, which a second guard masked. It now takes out both. No check fails if only the guard in `Peers` is taken out, so `DeposedLeaderTest` was added later, which does |
 | Eleven traces were found again | Compared by their headers. `replaced-process-stays-trusted` now breaks another invariant. `table-from-an-abandoned-history` now breaks progress, not safety, since a floor stops the wrong state |
 # The fixes for damaged disks
 
@@ -254,8 +254,11 @@ table unsaved, and `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` al
 during that rest, and then answered a request that had not been passed on. With time frozen it failed each time. It now freezes time and lets the rest end, with the same inputs and assertions. An independent
 review found it as strict, and saw it fail when refusals are misplaced.
 
-That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It has failed only with an added sleep, and is unchanged. Holding the event loops
-until the bytes are sent would remove the race.
+That review also found that `FrontDoorTest.aFullNodeStillAnswersAnOperatorButNoOtherClient` must write within 100 ms of connecting. It had failed only with an added sleep. It now holds the node's event loops
+until the bytes are sent, so they are there when the connection is accepted. Its requests and assertions are the same, and it has two more for `PIECEWISE PROVE`.
+
+`DriftTest.slackIsWhatOnlyTheModelDoes` gave the model half a second in which to show both of its answers. It now doubles its time, up to 192 s, while the model has shown fewer than two
+or the real piece has had fewer than 100 runs. The assertion is the same, and a report that had its runs is judged at once.
 
 # Other changes since faa236d
 

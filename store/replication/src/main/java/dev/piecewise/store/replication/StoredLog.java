@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /**
  * A replica's entries, and how many of them are durable and committed. Memory holds only the marks,
- * which give the term, position and members at every index, and the uncommitted commands.
+ * which give the term, position and members at every index, and some of the last commands.
  */
 final class StoredLog {
   private static final Bytes COMMANDS = Bytes.of("c");
@@ -21,6 +21,10 @@ final class StoredLog {
   static final Bytes BASE = Bytes.of("base");
   private static final Bytes FLOOR = Bytes.of("floor");
   private static final Bytes REFILLING = Bytes.of("refilling");
+  private static final Bytes PLACE = Bytes.of("place");
+
+  /** The place of a replica whose disk is never copied. */
+  static final long ANYWHERE = 0;
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
   private final TreeMap<Long, Mark> marks = new TreeMap<>();
@@ -32,6 +36,8 @@ final class StoredLog {
 
   /** The last entries, in order. */
   private final List<Entry> recent = new ArrayList<>();
+
+  private final EntrySizes sizes;
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -48,12 +54,21 @@ final class StoredLog {
    */
   private boolean refilling;
 
+  private final long place;
+
+  /**
+   * Whether this log was last cleared at another place. The original may have gone on, or may still
+   * be running, so a copy proves no more than a log that is refilling.
+   */
+  private boolean copied;
+
   private boolean refillEnding;
   private long last;
   private long durable;
   private long commit;
 
-  StoredLog(Disk disk) {
+  StoredLog(long place, Disk disk) {
+    this.place = place;
     base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
     marks.put(base.index(), base);
     for (var row : disk.scan(key(MARKS, 0), key(MARKS, Long.MAX_VALUE), Integer.MAX_VALUE)) {
@@ -62,8 +77,15 @@ final class StoredLog {
     }
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
+    sizes = new EntrySizes(disk);
     floor = (Point) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
+    if (disk.get(PLACE) instanceof Long before) {
+      copied = before != place && !isBlank();
+    }
+    if (!copied && place != ANYWHERE) {
+      disk.put(PLACE, place);
+    }
     durable = last;
     commit = base.index();
   }
@@ -92,7 +114,7 @@ final class StoredLog {
   }
 
   private static Mark origin(Membership members) {
-    return new Mark(0, 0, 0, members, List.of());
+    return new Mark(0, 0, 0, members, List.of(), History.NONE);
   }
 
   /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
@@ -112,7 +134,15 @@ final class StoredLog {
   }
 
   boolean isRefilling() {
-    return refilling;
+    return refilling || copied;
+  }
+
+  boolean isCopied() {
+    return copied && !refilling;
+  }
+
+  long place() {
+    return place;
   }
 
   /** Starts to note durably that the log lacks nothing, unless that is under way. */
@@ -120,12 +150,16 @@ final class StoredLog {
     if (!refillEnding) {
       refillEnding = true;
       disk.write(List.of(new Disk.Delete(REFILLING)));
+      if (copied) {
+        disk.put(PLACE, place);
+      }
       disk.sync(done);
     }
   }
 
   void onRefilled() {
     refilling = false;
+    copied = false;
   }
 
   /** The start of any write that adds to the log. */
@@ -141,20 +175,25 @@ final class StoredLog {
    * Leaves only a note of where the log ended. A member that missed its own removal still counts on
    * the votes of this node, which may be given a replica again.
    */
-  void erase(Disk disk) {
+  void erase(boolean abandoned, Disk disk) {
     disk.write(
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
+            EntrySizes.erasure(),
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
             new Disk.Delete(ForcedRestart.TARGET),
-            new Disk.Put(FLOOR, furthest())));
+            abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
   }
 
-  /** The last entry that it holds, or held before it was erased. A candidate must match this. */
+  /**
+   * The last entry that it holds, or held before it was erased and not yet refilled. A candidate
+   * must match this.
+   */
   Point furthest() {
-    return floor != null && floor.compareTo(pointAt(last)) > 0 ? floor : pointAt(last);
+    boolean isBehind = refilling && floor != null && floor.compareTo(pointAt(last)) > 0;
+    return isBehind ? floor : pointAt(last);
   }
 
   Mark base() {
@@ -168,6 +207,18 @@ final class StoredLog {
   /** Members take effect when they are appended, not when they commit (§4.1). */
   Membership members() {
     return lastMark().members();
+  }
+
+  History history() {
+    return lastMark.history();
+  }
+
+  History committedHistory() {
+    return history().committed(base.index(), positionAt(last));
+  }
+
+  EntrySizes sizes() {
+    return sizes;
   }
 
   long lastIndex() {
@@ -234,6 +285,7 @@ final class StoredLog {
     for (Entry entry : entries) {
       last++;
       recent.add(entry);
+      sizes.append(last, entry, changes);
       switch (entry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Mark mark -> {
@@ -274,13 +326,28 @@ final class StoredLog {
     }
   }
 
+  /**
+   * Drops all but so many bytes of entries from memory, committed or not. After a restart of all
+   * members, a follower may have to take its leader's whole log before any of it commits.
+   */
+  void releaseBeyond(long bytes) {
+    long before = last - recent.size();
+    recent.subList(0, (int) (sizes.startOfLast(bytes, before, last) - before)).clear();
+  }
+
   /** Forgets the commands up to a position, which the client has saved. */
   void forgetUpTo(long position, Disk disk) {
     long index = indexOf(position);
     Require.that(index <= commit, "only committed entries are forgotten");
     Mark before = markAt(index);
     var summary =
-        new Mark(index, before.term(), position, before.members(), before.registrations());
+        new Mark(
+            index,
+            before.term(),
+            position,
+            before.members(),
+            before.registrations(),
+            before.history());
     rebase(summary, new ArrayList<>(), disk);
   }
 
@@ -298,6 +365,7 @@ final class StoredLog {
     base = newBase;
     marks.headMap(base.index()).clear();
     put(base);
+    sizes.dropUpTo(base.index(), changes);
     changes.add(new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, base.index() + 1)));
     changes.add(new Disk.DeleteRange(key(MARKS, 0), key(MARKS, base.index() + 1)));
     changes.add(new Disk.Put(BASE, base));
@@ -307,6 +375,7 @@ final class StoredLog {
   private void dropAfter(long index, List<Disk.Change> changes) {
     Require.that(index >= commit, "committed entries are never overwritten");
     recent.subList((int) Math.max(0, recent.size() - (last - index)), recent.size()).clear();
+    sizes.dropAfter(index, changes);
     last = index;
     durable = Math.min(durable, index);
     syncing.replaceAll(covered -> Math.min(covered, index));

@@ -224,6 +224,8 @@ record RecoveryAdmin(Node node, Chart founding) {
         log.forgotten(),
         log.stored(),
         log.applied(),
-        table.exactFrom());
+        table.exactFrom(),
+        log.history(),
+        log.origin().orElse(null));
   }
 }
