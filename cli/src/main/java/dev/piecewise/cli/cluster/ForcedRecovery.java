@@ -192,7 +192,17 @@ final class ForcedRecovery {
     List<Integer> nodes = List.copyOf(states.keySet());
     SurvivingReplicas directory = survivorsOf(new GroupHosts(Group.DIRECTORY, nodes, null));
     if (directory.nodes().equals(nodes)) {
-      int from = directory.best().orElseThrow().node();
+      int from =
+          directory
+              .best()
+              .orElseThrow(
+                  () ->
+                      new Exit(
+                          Exit.FAILED,
+                          "the directory's replicas on nodes "
+                              + directory.rivals()
+                              + " have different histories. Move the folders of one away."))
+              .node();
       listener.restoringTopology(from);
       ask(from, List.of("CHART"), List.of());
     } else {
