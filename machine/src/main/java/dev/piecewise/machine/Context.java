@@ -93,6 +93,14 @@ public interface Context {
   long clockMillis();
 
   /**
+   * Milliseconds since some moment, which is the same for all of a process. They go on during a
+   * pause, and ignore a wall clock that is set. The checker has no such clock, and gives the other.
+   */
+  default long elapsedMillis() {
+    return clockMillis();
+  }
+
+  /**
    * Asks for more of a pool of memory that the machines of a node share. What is granted counts
    * until the next {@link #nowHolds}. The checker always grants it, so treat a refusal exactly as
    * you treat a limit of your own, which a check can make small.
@@ -103,6 +111,14 @@ public interface Context {
 
   /** Says how much of a pool this machine holds in all, whether or not there is room for that. */
   default void nowHolds(String pool, long bytes) {}
+
+  /**
+   * Whether a write to this node's disk has been waiting for seconds. The checker never says so, so
+   * use it only to do what a lost message would.
+   */
+  default boolean isDiskHung() {
+    return false;
+  }
 
   /**
    * A pool's size, divided by the number of the node's machines that now draw on it. The checker

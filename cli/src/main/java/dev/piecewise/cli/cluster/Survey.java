@@ -190,13 +190,13 @@ public record Survey(
     Verdict ofDirectory = judge(atlas.directory(), true, directory);
     return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
-        atlas.shards().stream()
-            .map(shard -> shard(shard, byShard.getOrDefault(shard.id(), Map.of())))
-            .toList(),
+        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
-        ofDirectory.diagnosis(),
+        ofDirectory.health() == Health.UNAVAILABLE
+            ? ofDirectory.diagnosis().withUnconfirmedTopology()
+            : ofDirectory.diagnosis(),
         inDoubt,
         orphaned);
   }
@@ -254,8 +254,14 @@ public record Survey(
         .max(Comparator.comparing(node -> byNode.get(node).term()));
   }
 
-  private Status.Shard shard(Atlas.Shard shard, Map<Integer, Replica> byNode) {
+  private Status.Shard shard(Atlas.Shard shard, Map<Integer, Map<Integer, Replica>> byShard) {
+    Map<Integer, Replica> byNode = byShard.getOrDefault(shard.id(), Map.of());
     Verdict verdict = judge(shard.replicas(), shard.moving(), byNode);
+    for (Atlas.Child child : atlas.children()) {
+      if (child.parent() == shard.id() && verdict.health() != Health.UNAVAILABLE) {
+        verdict = outageOf(child, byShard.getOrDefault(child.id(), Map.of())).orElse(verdict);
+      }
+    }
     // Its former nodes may go back to old disks only once the new ones know that the move is over.
     boolean ending =
         verdict.health() == Health.HEALTHY
@@ -274,6 +280,18 @@ public record Survey(
   /** The diagnosis is null if the group is healthy. */
   private record Verdict(Health health, Diagnosis diagnosis) {}
 
+  /** No replica of a child serves before it has its slots, so only its quorum can be judged. */
+  private Optional<Verdict> outageOf(Atlas.Child child, Map<Integer, Replica> byNode) {
+    Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
+    child.replicas().forEach(id -> conditions.put(id, conditionOn(id, byNode, Optional.empty())));
+    long counting = conditions.values().stream().filter(it -> it.countsTowardsQuorum()).count();
+    long voters = child.replicas().stream().filter(id -> !config.node(id).removed()).count();
+    return 2 * counting > voters
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
+  }
+
   private Verdict judge(List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
     Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
     Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
@@ -288,6 +306,9 @@ public record Survey(
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
       Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+      if (!reports.isEmpty() && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
+        return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
+      }
       // A sole member waits for every guest of its move, and the topology here does not name them.
       boolean soleMember = voters == 1 && conditions.containsValue(ReplicaCondition.RESTARTED);
       return new Verdict(
@@ -316,6 +337,8 @@ public record Survey(
     return nodes.stream()
         .filter(reports::containsKey)
         .flatMap(node -> reports.get(node).awaited().stream())
+        // A node without a topology goes by its description, which may list removed nodes.
+        .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
         .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
         .distinct()
         .sorted()
@@ -330,7 +353,7 @@ public record Survey(
       return ReplicaCondition.UNREACHED;
     }
     return reports.containsKey(node)
-        ? ReplicaCondition.of(reports.get(node), Optional.ofNullable(byNode.get(node)), leader)
+        ? ReplicaCondition.of(reports.get(node), byNode, leader)
         : ReplicaCondition.DOWN;
   }
 }

@@ -5,6 +5,7 @@ import static dev.piecewise.cli.cluster.PlacementTest.insist;
 import static dev.piecewise.cli.cluster.PlacementTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -128,8 +129,7 @@ class RecoverTest {
       cluster.awaitHealthy();
 
       cluster.kill(0);
-      Folders.erase(cluster.data(0));
-      DurabilityTest.copy(backups.resolve("node-0"), cluster.data(0));
+      Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
       awaitLeader(cluster, 0);
       assertAllRead(cluster, 0);
@@ -161,21 +161,25 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,2,1").succeeds();
-      // Only a leader is sure to have a write, and only if it needs no vote from the lost shard.
+      // Only a leader is sure to have a write.
       cluster.await("node 3 leads", it -> Objects.equals(it.shards().getLast().leader(), 3));
       try (var client = cluster.connect(3)) {
-        insist(client, "SET", "b", "on shard 0");
-        insist(client, "SET", "a", "on shard 1");
+        insist(client, "SET", "{a}alone", "on shard 1");
+        insist(client, "MSET", "b", "on shard 0", "a", "on shard 1");
       }
-      cluster.awaitHealthy();
       List.of(0, 1, 2).forEach(cluster::kill);
 
-      assertThat(recover(cluster, "--lost", "0,1,2").out()).containsPattern("Shard 0 .* EMPTY");
+      String said = recover(cluster, "--lost", "0,1,2").out();
+      assertThat(said)
+          .containsPattern("Shard 0 .* EMPTY")
+          .contains("UNKNOWN: in slots 0-8191 of shard 0");
       cluster.await("both are repaired", it -> it.heldBy(5) == 2 && it.allHealthy());
       try (var client = cluster.connect(4)) {
         assertThat(insist(client, "EXISTS", "b")).isEqualTo(new Reply.Numeral(0));
-        assertThat(insist(client, "EXISTS", "a")).isEqualTo(new Reply.Numeral(1));
-        assertThat(insist(client, "DEL", "a", "b")).isEqualTo(new Reply.Numeral(1));
+        if (!insist(client, "EXISTS", "a").equals(new Reply.Numeral(1))) {
+          assertThat(said).containsPattern("UNCERTAIN.* keys \\[a] on shard 1");
+        }
+        assertThat(insist(client, "DEL", "{a}alone", "b")).isEqualTo(new Reply.Numeral(1));
       }
       write(cluster, 4);
       assertAllRead(cluster, 5);
@@ -207,6 +211,33 @@ class RecoverTest {
     }
   }
 
+  /** Shard 0 lives on. Shard 1 goes back to node 5, and so to before the transfer. */
+  @Test
+  void aTransactionThatAShardHasLostWholeIsListed() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      cluster.awaitHealthy();
+      cluster.kill(5);
+      try (var client = cluster.connect(0)) {
+        insist(client, "TXN", "{b}alone", "ADD", "b", "100");
+        insist(client, "TXN", "{b}transfer", "ADD", "b", "-30", "ADD", "a", "30");
+        insist(client, "TXN.STATUS", "{b}transfer");
+        List.of(3, 4).forEach(cluster::kill);
+        cluster.start(5);
+
+        var report = recover(cluster, "--lost", "3,4", "--json").json();
+
+        assertThat(report.get("at_risk").findValuesAsText("id"))
+            .contains("{b}transfer")
+            .doesNotContain("{b}alone");
+        assertThat(report.get("unknown").findValuesAsText("first")).containsExactly("8192");
+        assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("70"));
+        assertThat(insist(client, "EXISTS", "a")).isEqualTo(new Reply.Numeral(0));
+      }
+    }
+  }
+
   @Test
   void aFolderFromAnEarlierRecoveryIsReplacedThoughNoSurvivorKnewOfIt() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
@@ -216,14 +247,12 @@ class RecoverTest {
       write(cluster, 0);
       cluster.killAll();
       DurabilityTest.copy(cluster.data(0), backups.resolve("between"));
-      Folders.erase(cluster.data(2));
-      DurabilityTest.copy(backups.resolve("before"), cluster.data(2));
+      Snapshot.putBack(backups.resolve("before"), cluster.data(2));
       loseTwoDisksAndRecover(cluster);
       try (var client = cluster.connect(1)) {
         insist(client, "SET", "key0", "second");
         cluster.kill(0);
-        Folders.erase(cluster.data(0));
-        DurabilityTest.copy(backups.resolve("between"), cluster.data(0));
+        Snapshot.putBack(backups.resolve("between"), cluster.data(0));
         cluster.start(0);
         awaitLeader(cluster, 0);
         assertThat(insist(client, "GET", "key0")).isEqualTo(new Reply.Bulk("second"));
@@ -417,6 +446,81 @@ class RecoverTest {
           assertThat(insist(client, "GET", key)).as(key).isEqualTo(new Reply.Bulk("1"));
         }
       }
+    }
+  }
+
+  /** Shard 1 came from a split, so once it is empty it has no slots that it could answer for. */
+  @Test
+  void aSplitEndsThoughItsParentAndItsChildAreLost() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 1, STILL[0], STILL[1], "--link-delay=20000")) {
+      cluster.run("move", "directory", "--to", "3,4,5").succeeds();
+      cluster.run("split", 0).succeeds();
+      try (var client = cluster.connect(3);
+          var operator = cluster.connectAsOperator(3)) {
+        for (int key = 0; key < 80; key++) {
+          insist(client, "SET", "{a}" + key, "x".repeat(1 << 17));
+        }
+        long copies = cluster.marks("began a copy", 0, 1, 2);
+        while (cluster.marks("began a copy", 0, 1, 2) == copies) {
+          operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "1", "12288");
+        }
+        List.of(0, 1, 2).forEach(cluster::kill);
+
+        recover(cluster, "--lost", "0,1,2");
+
+        write(cluster, 3);
+        assertAllRead(cluster, 4);
+      }
+    }
+  }
+
+  @Test
+  void nodesThatWakeAfterTheDirectoryWasForcedAreRemovedAllTheSame() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      write(cluster, 0);
+      List.of(1, 2).forEach(cluster::pause);
+      var recovery = CompletableFuture.supplyAsync(() -> recover(cluster, "--lost", "1,2"));
+      var end = Instant.now().plus(TestCluster.PATIENCE);
+      try (var operator = cluster.connectAsOperator(0)) {
+        while (!operator.call("PIECEWISE", "NODE").toString().contains("forced restart")
+            && !recovery.isDone()) {
+          assertThat(Instant.now()).as("the directory is forced").isBefore(end);
+          Thread.sleep(10);
+        }
+      }
+      cluster.resume(1);
+
+      assertThat(recovery.join().out()).contains("Node 1 is removed");
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  @Test
+  void aDirectoryThatAnInterruptedRunLeftAloneGetsItsMembersBack() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      write(cluster, 0);
+      List.of(1, 2).forEach(cluster::kill);
+      // All that a run has done if it is killed after its first step.
+      try (var operator = cluster.connectAsOperator(0)) {
+        var end = Instant.now().plus(TestCluster.PATIENCE);
+        while (cluster.marks("forced restart", 0) == 0) {
+          assertThat(Instant.now()).as("the directory is forced").isBefore(end);
+          long highest = System.currentTimeMillis() << 20;
+          operator.call("PIECEWISE", "RECOVER", "FORCE", "-1", Long.toString(highest), "0");
+          Thread.sleep(100);
+        }
+      }
+      List.of(1, 2).forEach(cluster::start);
+
+      recover(cluster);
+
+      cluster.await(
+          "it has its members",
+          it -> cluster.marks("directory moved", 0, 1, 2) > 0 && it.allHealthy());
+      cluster.kill(0);
+      cluster.await(
+          "another leads", it -> it.directoryLeader() != null && it.directoryLeader() != 0);
+      assertAllRead(cluster, 1);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 
 /** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
 final class Voting {
+  private final int shard;
   private final Workspace workspace;
   private final Outbox outbox;
   private final Estate estate;
@@ -33,6 +35,7 @@ final class Voting {
   private final Set<Attempt> expected = new HashSet<>();
 
   Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings settings) {
+    shard = desk.shard;
     workspace = desk.workspace;
     outbox = desk.outbox;
     estate = desk.estate;
@@ -68,6 +71,9 @@ final class Voting {
       turnAway(ticket, context);
     } else if (!wanted || answeredFromRecord(ticket, context)) {
       admission.finish(ticket);
+    } else if (hasAnotherPartHere(ticket)) {
+      context.mark("refused an attempt from an undone split");
+      refuse(ticket, Vote.Refused.CONFLICT, context);
     } else if (locks.mayGo(ticket, keyspace.judge().generation())) {
       vote(ticket, context);
     } else if (locks.isClaimed(ticket)) {
@@ -148,6 +154,16 @@ final class Voting {
     }
   }
 
+  /** Only after a forced recovery has undone a split. One vote would then pass for both parts. */
+  private boolean hasAnotherPartHere(Ticket ticket) {
+    for (int slot : ticket.slots) {
+      if (slot != ticket.part.slot() && estate.owns(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isStray(Ticket ticket) {
     return ticket.slotOutside(estate.slots()).isPresent();
   }
@@ -178,6 +194,12 @@ final class Voting {
       refuse(ticket, Vote.Refused.BUSY, context);
       return;
     }
+    if (isOutdated(ticket)) {
+      context.mark("refused a claim of another generation");
+      outbox.sendOnceDurable(ticket.client, new Shard.Aged(shard, keyspace.judge().generation()));
+      refuse(ticket, Vote.Refused.CONFLICT, context);
+      return;
+    }
     Vote vote = keyspace.vote(ticket.part);
     if (ticket.isRead()) {
       answerRead(ticket, vote);
@@ -186,7 +208,9 @@ final class Voting {
     if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
       context.mark("abridged a vote");
       ticket.unabridged = vote;
-      log(ticket.attempt, new Stored.Abridged());
+      log(ticket.attempt, new Stored.Abridged(ticket.slots));
+    } else if (ticket.spansShards() && !(vote instanceof Vote.No)) {
+      log(ticket.attempt, new Stored.Cast(vote, ticket.slots));
     } else {
       cast(ticket.attempt, vote);
     }
@@ -205,6 +229,15 @@ final class Voting {
       admission.finish(ticket);
     }
     outbox.endOfStep(context);
+  }
+
+  /**
+   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
+   * that only as a generation begins, and nobody can name a generation before it has begun.
+   */
+  private boolean isOutdated(Ticket ticket) {
+    Judge judge = keyspace.judge();
+    return judge.mayForget(0) && ticket.generation.orElse(judge.generation()) != judge.generation();
   }
 
   /** Large results leave in their turn, since that is what paces {@link Bodies}. */
@@ -229,7 +262,7 @@ final class Voting {
   }
 
   private void cast(Attempt attempt, Vote vote) {
-    log(attempt, new Stored.Cast(vote));
+    log(attempt, new Stored.Cast(vote, List.of()));
   }
 
   private void log(Attempt attempt, Stored vote) {

@@ -2,9 +2,12 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Origin;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -70,7 +73,12 @@ final class Standing {
   }
 
   Witness witness() {
-    return new Witness(node, incarnation, epoch, isListed(), log.isRefilling(), floor());
+    Floor floor = floor();
+    // What a log has committed since the topology left it behind binds nobody.
+    Optional<Origin> origin =
+        floor.isReachedByMembersOf(log) ? log.committedHistory().last() : Optional.empty();
+    return new Witness(
+        node, incarnation, epoch, isListed(), log.isRefilling(), floor, log.place(), origin);
   }
 
   /** Once it has been cleared, its log holds all that its client held. */
@@ -79,6 +87,19 @@ final class Standing {
     return opening == null || epoch != Registration.NO_EPOCH
         ? new Floor(membersEpoch, 0, Log.NO_STAMP)
         : new Floor(membersEpoch, opening.applied(), opening.stamp());
+  }
+
+  /** Whether it has evidence that its own entries from an index on were committed. */
+  boolean hasCommittedFrom(long index, Disk disk) {
+    if (index > log.lastIndex()) {
+      return false;
+    }
+    Floor floor = floor();
+    return index <= log.commitIndex()
+        || log.committedHistory().last().filter(origin -> origin.index() >= index).isPresent()
+        || (floor.stamp() != Log.NO_STAMP
+            && floor.position() > log.positionAt(index - 1)
+            && floor.isHeldBy(log, disk));
   }
 
   boolean isListed() {
@@ -97,6 +118,15 @@ final class Standing {
 
   void becomeListed(Log.Listed latest) {
     listing = latest;
+    // A sole member takes part in every move, so it can have missed one only on an old disk.
+    if (log.members().everyone().equals(List.of(node)) && !floor().isReachedByMembersOf(log)) {
+      becomeSuspect();
+    }
+  }
+
+  /** It was cleared in another history, which means nothing in its group's. */
+  void becomeSuspect() {
+    epoch = Registration.NO_EPOCH;
   }
 
   /** Returns whether this is the client's first word since the start. */

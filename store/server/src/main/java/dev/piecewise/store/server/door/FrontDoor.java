@@ -2,6 +2,7 @@ package dev.piecewise.store.server.door;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
@@ -52,7 +53,9 @@ public final class FrontDoor implements AutoCloseable {
     this.coordinators = List.copyOf(coordinators);
     this.clients = new Clients(settings.maxClients(), settings.clientMemoryBytes());
     var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
-    this.shared = new ClientSocket.Shared(table, clients, node::isCongested, settings.admin());
+    this.shared =
+        new ClientSocket.Shared(
+            table, clients, node::isCongested, settings.prover(), settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.eventLoops())
