@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
@@ -18,27 +19,47 @@ import java.time.Duration;
  *
  * <p>It counts slots and not shards, so a child that it has not heard of is not overlooked. No
  * clock is read: the timer only decides how late an honest attempt may be.
+ *
+ * <p>One shard that is out stalls all this. {@link Thinning} then deletes what it cannot need.
  */
 final class Forgetting {
   private final Desk desk;
   private final Decisions decisions;
-  private final Duration period;
+  private final Thinning thinning;
+  private final SteppedTimer timer;
+  private final Optional<Settings.Upkeep> upkeep;
   private final SlotMarks settledBelow = new SlotMarks();
   private Stored.Watermarks marks = new Stored.Watermarks(0, 0, 0);
 
-  /** What will be sealed when the timer fires, or 0 while it is not set. */
+  /** What will be sealed when the period ends, or 0 while none has begun. */
   private long nextSeal;
 
   private long lastSeal;
+  private boolean timerSet;
+  private int stalledPeriods;
 
-  Forgetting(Desk desk, Decisions decisions, Duration period) {
+  /** Whether an earlier leader has asked about the last seal, and taken the answers with it. */
+  private boolean answersLost;
+
+  Forgetting(Desk desk, Decisions decisions, Thinning thinning, Settings settings) {
     this.desk = desk;
     this.decisions = decisions;
-    this.period = period;
+    this.thinning = thinning;
+    upkeep = settings.upkeep();
+    Duration period = settings.forgettingPeriod();
+    timer = new SteppedTimer(Reminder.FORGET_VOTES, period, period.dividedBy(4), upkeep);
   }
 
   void recover(Stored.Watermarks stored) {
     marks = stored;
+  }
+
+  void recover(Stored.ForgettingProgress progress) {
+    timer.recover(progress.elapsedMillis());
+    nextSeal = progress.nextSeal();
+    lastSeal = progress.lastSeal();
+    stalledPeriods = progress.stalledPeriods();
+    answersLost = lastSeal > marks.forgottenBelow();
   }
 
   long sealedBelow() {
@@ -73,7 +94,35 @@ final class Forgetting {
   void keepTime(Context context) {
     if (nextSeal == 0 && marks.forgottenBelow() < marks.votedBelow()) {
       nextSeal = marks.votedBelow();
-      context.setTimer(Reminder.FORGET_VOTES, period, period.plus(period.dividedBy(4)));
+    }
+    if (nextSeal != 0 && !timerSet) {
+      timerSet = true;
+      timer.beginStep(context);
+    }
+    if (answersLost) {
+      answersLost = false;
+      askToSeal(desk.estate.slots(), context);
+      thinning.sweep(marks.forgottenBelow(), context);
+      if (isStalled()) {
+        thinning.canvass(lastSeal, context);
+      }
+    }
+  }
+
+  void stepEnded(Context context) {
+    timerSet = false;
+    if (timer.endStep()) {
+      periodEnded(context);
+    }
+    if (upkeep.isEmpty()) {
+      return;
+    }
+    if (nextSeal == 0 && marks.forgottenBelow() >= marks.votedBelow()) {
+      desk.outbox.delete(RowKeys.FORGETTING);
+    } else {
+      desk.outbox.put(
+          RowKeys.FORGETTING,
+          new Stored.ForgettingProgress(timer.elapsedMillis(), nextSeal, lastSeal, stalledPeriods));
     }
   }
 
@@ -98,11 +147,16 @@ final class Forgetting {
     }
   }
 
+  void asked(Fellow.Canvass canvass) {
+    raise(0, canvass.below(), 0);
+    thinning.answer(canvass);
+  }
+
   void heard(Fellow.Settled settled) {
     settledBelow.raise(settled.slots(), settled.below());
   }
 
-  void periodEnded(Context context) {
+  private void periodEnded(Context context) {
     Span owned = desk.estate.slots();
     // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
     long allSettledBelow = Math.min(lastSeal, settledBelow.leastOutside(owned));
@@ -116,8 +170,20 @@ final class Forgetting {
       desk.outbox.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
       raise(allSettledBelow, 0, 0);
+      stalledPeriods = 0;
+      thinning.forgot(allSettledBelow);
+    } else if (upkeep.isPresent() && !isStalled()) {
+      stalledPeriods++;
     }
     raise(0, lastSeal, 0);
+    if (isStalled()) {
+      thinning.thin(marks.forgottenBelow(), context);
+      thinning.canvass(lastSeal, context);
+    }
+  }
+
+  private boolean isStalled() {
+    return upkeep.isPresent() && stalledPeriods >= upkeep.get().stalledPeriods();
   }
 
   private void askToSeal(Span owned, Context context) {
@@ -140,6 +206,9 @@ final class Forgetting {
     var seal = new Fellow.Seal(lastSeal, slots.last(), context.self(Fellow.SHARD));
     for (int node : fellow.nodes()) {
       desk.outbox.sendOnceDurable(Fellow.at(node, fellow.shard()), seal);
+    }
+    if (isStalled()) {
+      Relay.ask(desk, fellow, asker -> new Fellow.Seal(lastSeal, slots.last(), asker), context);
     }
   }
 

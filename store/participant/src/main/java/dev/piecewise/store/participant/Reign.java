@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Reconciliation;
@@ -14,6 +15,8 @@ import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +27,7 @@ final class Reign {
   private final Desk desk;
   private final Decisions decisions;
   private final Forgetting forgetting;
+  private final Thinning thinning;
   private final Voting voting;
   private final Surveys surveys;
   private final Splitting splitting;
@@ -35,6 +39,7 @@ final class Reign {
   private final Frontier frontier = new Frontier();
   private final Stall stall;
   private final Duration patrolPeriod;
+  private final List<Bytes> summary = new ArrayList<>(RowKeys.SUMMARY);
 
   /** Empty if ids are kept for ever. */
   private final Optional<Aging> aging;
@@ -46,23 +51,31 @@ final class Reign {
   private int recoveriesLeft;
   private boolean batchesDue;
   private boolean patrolDue;
+  private long latestBirthMillis = Long.MIN_VALUE;
+
+  /** Who has been told of a birth since this one. In a backlog, every prepare is old. */
+  private final Set<Ref<Shard.Reply>> toldOfBirth = new HashSet<>();
+
+  private long toldBirthMillis = Long.MIN_VALUE;
 
   Reign(Desk desk, Settings settings) {
     this.desk = desk;
     int pageRows = settings.limits().pageRows();
-    decisions = new Decisions(desk, settings.patience());
-    forgetting = new Forgetting(desk, decisions, settings.forgettingPeriod());
-    voting = new Voting(desk, decisions, forgetting, settings);
+    decisions = new Decisions(desk, settings);
+    thinning = new Thinning(desk, decisions, settings);
+    forgetting = new Forgetting(desk, decisions, thinning, settings);
+    voting = new Voting(desk, decisions, forgetting, thinning, settings);
     surveys = new Surveys(desk, decisions, pageRows);
-    splitting = new Splitting(desk, voting, decisions, settings.copying());
+    splitting = new Splitting(desk, voting, decisions, thinning, settings.copying());
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
-    aging = settings.retention().map(it -> new Aging(desk, clocks, it, pageRows));
+    aging = settings.retention().map(_ -> new Aging(desk, clocks, settings));
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
     stall = new Stall(desk.outbox, settings.patience());
     patrolPeriod = settings.patience().patrol();
+    settings.upkeep().ifPresent(_ -> summary.addAll(RowKeys.UPKEEP));
   }
 
   void begin(Context context) {
@@ -121,8 +134,14 @@ final class Reign {
 
   void take(Shard.Request request, Context context) {
     switch (request) {
-      case Shard.Prepare prepare -> admit(Ticket.of(prepare), context);
-      case Shard.Dated dated -> admit(Ticket.of(dated), context);
+      case Shard.Prepare prepare -> {
+        compareBirth(prepare, context);
+        admit(Ticket.of(prepare), context);
+      }
+      case Shard.Dated dated -> {
+        compareBirth(dated.prepare(), context);
+        admit(Ticket.of(dated), context);
+      }
       case Shard.Read read -> admit(Ticket.of(read), context);
       case Shard.Expire expire -> {
         if (desk.keyspace.judge().hasExpired(expire.untilMillis())) {
@@ -139,7 +158,7 @@ final class Reign {
       }
       case Shard.Withdraw(var attempt, int slot, var client) -> {
         if (accepts(client, slot, desk.admission.hasRoomToResolve(), context)) {
-          start(new Task.Challenge(attempt, slot, true, client), context);
+          start(new Task.Challenge(attempt, slot, true, client, List.of()), context);
         }
       }
       case Shard.Scan scan -> survey(scan, scan.client(), Cursors.slotOf(scan.cursor()), context);
@@ -158,11 +177,14 @@ final class Reign {
 
   void take(Fellow.Message message, Context context) {
     switch (message) {
-      case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) -> {
+      case Fellow.Resolve resolve -> resolve(resolve, List.of(), context);
+      case Fellow.Appeal(var resolve, var slots) -> resolve(resolve, slots, context);
+      case Fellow.Canvass canvass -> {
         if (desk.admission.hasRoomToResolve()) {
-          start(new Task.Challenge(attempt, slot, insists, asker), context);
+          forgetting.asked(canvass);
         }
       }
+      case Fellow.Clear clear -> thinning.heard(clear, forgetting.forgottenBelow());
       case Fellow.Seal seal -> {
         if (desk.admission.hasRoomToResolve()) {
           forgetting.asked(seal);
@@ -260,6 +282,7 @@ final class Reign {
       case BODIES -> desk.bodies.fetched(rows, context).forEach(task -> run(task, context));
       case SCAN -> surveys.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
+      case VOTES -> thinning.scanned(rows, forgetting.forgottenBelow(), context);
       case COPY -> splitting.scanned(rows, context);
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
       case ADOPTION -> {
@@ -275,7 +298,7 @@ final class Reign {
     switch (reminder) {
       case SEND_BATCHES -> sendBatches(context);
       case PATROL -> patrol(context);
-      case FORGET_VOTES -> forgetting.periodEnded(context);
+      case FORGET_VOTES -> forgetting.stepEnded(context);
       case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitting.askForPage(context);
@@ -292,6 +315,27 @@ final class Reign {
   void end(Context context) {
     List.of(Reminder.values()).forEach(context::cancel);
     decisions.watch(Set.of(), context);
+  }
+
+  private void resolve(Fellow.Resolve it, List<Integer> slots, Context context) {
+    if (desk.admission.hasRoomToResolve()) {
+      start(new Task.Challenge(it.attempt(), it.slot(), it.insists(), it.asker(), slots), context);
+    }
+  }
+
+  /** Newcomers from a clock that lags would pass the waiters from any other, without end. */
+  private void compareBirth(Shard.Prepare prepare, Context context) {
+    if (prepare.slots().size() > 1) {
+      long born = prepare.age().bornMillis();
+      latestBirthMillis = Math.max(latestBirthMillis, born);
+      if (latestBirthMillis > toldBirthMillis + Age.TOLERANCE_MILLIS) {
+        toldBirthMillis = latestBirthMillis;
+        toldOfBirth.clear();
+      }
+      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS && toldOfBirth.add(prepare.client())) {
+        context.send(prepare.client(), new Shard.LatestBirth(latestBirthMillis));
+      }
+    }
   }
 
   private void admit(Ticket ticket, Context context) {
@@ -359,7 +403,7 @@ final class Reign {
             owner ? desk.estate.splitPoints() : List.of(),
             desk.estate.rangeStarts(),
             splitting.isTransferring(),
-            forgetting.forgottenBelow(),
+            Math.max(forgetting.forgottenBelow(), thinning.thinnedBelow()),
             decisions.possibleOrphans(order.forgottenBelow()),
             decisions.oldestOrphans()));
   }
@@ -403,7 +447,7 @@ final class Reign {
 
   private List<Table.Request> firstQueries() {
     return List.of(
-        new Table.Read(desk.reign, Question.SUMMARY.id(), RowKeys.SUMMARY),
+        new Table.Read(desk.reign, Question.SUMMARY.id(), summary),
         new Table.Scan(
             desk.reign,
             Question.UNDECIDED.id(),
@@ -424,6 +468,9 @@ final class Reign {
           frontier.recover(watermarks);
         }
         case Stored.Generation generation -> desk.keyspace.recover(generation);
+        case Stored.AgingProgress progress -> aging.ifPresent(it -> it.recover(progress));
+        case Stored.ForgettingProgress progress -> forgetting.recover(progress);
+        case Stored.Thinned thinned -> thinning.recover(thinned);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);
         case Stored.Bequest bequest -> splitting.recover(bequest, context);
@@ -471,7 +518,9 @@ final class Reign {
 
   /** A version of the new generation would hide the writes of the votes from the last. */
   private void growOlder(Context context) {
-    aging.orElseThrow().growOlder(context);
+    if (!aging.orElseThrow().stepEnded(context)) {
+      return;
+    }
     desk.telling.discloseAll();
     desk.outbox.keepReadsBehind();
   }
@@ -495,7 +544,7 @@ final class Reign {
       voting.advance(context);
     }
     surveys.advance(context);
-    desk.bodies.advance(context);
+    desk.bodies.advance(voting::mayNeedVote, context);
     context.nowHolds(Participant.MEMORY, desk.admission.heldBytes() + desk.bodies.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
@@ -515,6 +564,7 @@ final class Reign {
         && (unhurriedChanges
             || stall.isBeingTimed()
             || voting.waiters() > 0
+            || desk.bodies.hasQueue()
             || !decisions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(Reminder.PATROL, patrolPeriod);

@@ -29,9 +29,13 @@ import java.util.List;
  * child has its slots, nothing is sent: the rows are only read, to count the keys that go.
  */
 final class Splitting {
+  /** A copy that has come so far is worth keeping the lead for. */
+  private static final int LONG_COPY_PARCELS = 16;
+
   private final Desk desk;
   private final Voting voting;
   private final Decisions decisions;
+  private final Thinning thinning;
   private final Settings.Copying limits;
 
   /** Null unless a copy or a bequest is on its way. */
@@ -52,10 +56,14 @@ final class Splitting {
   /** Whether the child has its slots from a split that this table has lost. */
   private boolean childOwnsSlots;
 
-  Splitting(Desk desk, Voting voting, Decisions decisions, Settings.Copying limits) {
+  private boolean keepsLead;
+
+  Splitting(
+      Desk desk, Voting voting, Decisions decisions, Thinning thinning, Settings.Copying limits) {
     this.desk = desk;
     this.voting = voting;
     this.decisions = decisions;
+    this.thinning = thinning;
     this.limits = limits;
   }
 
@@ -237,6 +245,7 @@ final class Splitting {
 
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
+    thinning.share();
     context.mark("gave slots up");
     var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
     changes.add(new Disk.Put(RowKeys.CENSUS, new Stored.Census(copy.keys())));
@@ -276,11 +285,23 @@ final class Splitting {
   private void send(List<Disk.Change> changes, Context context) {
     if (!changes.isEmpty() && !childOwnsSlots) {
       courier.send(changes, false, context);
+      if (courier.label().parcel() >= LONG_COPY_PARCELS) {
+        keepLead(true, context);
+      }
+    }
+  }
+
+  /** The next leader would begin the copy anew, and the preferred one may fail again and again. */
+  private void keepLead(boolean keep, Context context) {
+    if (keep != keepsLead) {
+      keepsLead = keep;
+      context.send(context.self(Table.REPLICA), new Table.KeepLead(desk.reign, keep));
     }
   }
 
   private void stop(Context context) {
     context.cancel(Reminder.RESEND_PARCEL);
+    keepLead(false, context);
     desk.keyspace.reportTo(null);
     courier = null;
     slots = null;

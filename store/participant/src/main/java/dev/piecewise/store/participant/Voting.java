@@ -25,6 +25,7 @@ final class Voting {
   private final Telling telling;
   private final Decisions decisions;
   private final Forgetting forgetting;
+  private final Thinning thinning;
   private final Admission admission;
   private final Bodies bodies;
   private final int loggedResultBytes;
@@ -34,7 +35,8 @@ final class Voting {
   /** The attempts whose rows are being loaded, and whose answers are still wanted. */
   private final Set<Attempt> expected = new HashSet<>();
 
-  Voting(Desk desk, Decisions decisions, Forgetting forgetting, Settings settings) {
+  Voting(
+      Desk desk, Decisions decisions, Forgetting forgetting, Thinning thinning, Settings settings) {
     shard = desk.shard;
     workspace = desk.workspace;
     outbox = desk.outbox;
@@ -46,6 +48,7 @@ final class Voting {
     bodies = desk.bodies;
     this.decisions = decisions;
     this.forgetting = forgetting;
+    this.thinning = thinning;
     patrolsBeforeRefusing = settings.patience().beforeRefusing();
     loggedResultBytes = settings.limits().loggedResultBytes();
   }
@@ -111,7 +114,14 @@ final class Voting {
       context.mark("refused an attempt unseen");
       cast(attempt, Vote.Refused.CONFLICT);
     }
-    tell(attempt, challenge.slot(), challenge.asker(), context);
+    boolean mustAppeal =
+        challenge.asker().face().equals(Fellow.SHARD)
+            && challenge.slots().isEmpty()
+            && !forgetting.isForgotten(attempt)
+            && mayBeThinned(attempt, List.of());
+    if (!mustAppeal) {
+      tell(attempt, challenge.slot(), challenge.slots(), challenge.asker(), context);
+    }
     workspace.leave(challenge);
   }
 
@@ -150,6 +160,16 @@ final class Voting {
     for (Ticket ticket : List.copyOf(waiting.values())) {
       if (++ticket.patrols >= patrolsBeforeRefusing) {
         refuse(stopWaiting(ticket.attempt), Vote.Refused.BUSY, context);
+      }
+    }
+    for (Ticket ticket : bodies.patrol()) {
+      if (!expected.remove(ticket.attempt) || waiting.containsKey(ticket.attempt)) {
+        admission.finish(ticket);
+      } else if (isStray(ticket)) {
+        turnAway(ticket, context);
+      } else {
+        context.mark("queued too long for large values");
+        refuse(ticket, Vote.Refused.BUSY, context);
       }
     }
   }
@@ -277,15 +297,19 @@ final class Voting {
       return false;
     }
     context.mark("answered from the record");
-    tell(attempt, ticket.part.slot(), ticket.client, context);
+    tell(attempt, ticket.part.slot(), List.of(), ticket.client, context);
     return true;
   }
 
+  private boolean mayBeThinned(Attempt attempt, List<Integer> slots) {
+    return workspace.vote(attempt).isEmpty() && thinning.mayHaveDeleted(attempt, slots);
+  }
+
   /** The seal is a refusal of every attempt below it that has no vote. */
-  private void tell(Attempt attempt, int slot, Ref<?> asker, Context context) {
+  private void tell(Attempt attempt, int slot, List<Integer> slots, Ref<?> asker, Context context) {
     decisions.disclose(attempt);
     Optional<Vote> vote =
-        forgetting.isForgotten(attempt)
+        forgetting.isForgotten(attempt) || mayBeThinned(attempt, slots)
             ? Optional.empty()
             : Optional.of(workspace.vote(attempt).orElse(Vote.Refused.CONFLICT));
     if (asker.face().equals(Fellow.SHARD)) {

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Relay;
 import dev.piecewise.store.participant.checks.Participants;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
@@ -63,6 +64,7 @@ final class Bystanders {
             Resharding.SHARD,
             Handover.PEER,
             ClockPoll.REPLICA,
+            Relay.REPLICA,
             Table.CLIENT);
   }
 }
