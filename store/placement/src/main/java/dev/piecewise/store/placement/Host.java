@@ -251,7 +251,10 @@ public final class Host implements Machine<Object> {
       // Otherwise the news leaves a gap, or comes from a cluster whose history has diverged.
       boolean follows =
           theirs.epoch() >= chart.epoch() && theirs.fingerprint() == news.fingerprint();
-      if (follows && (overrules || eras.yieldsTo(news.eras(), theirs))) {
+      if (follows
+          && (overrules
+              ? news.changes().descendsFrom(chart)
+              : eras.yieldsTo(news.eras(), theirs))) {
         adopt(changes, news.eras(), context);
       } else if (overrules) {
         replace(news, context);
@@ -331,6 +334,7 @@ public final class Host implements Machine<Object> {
     replaced = true;
     chart = whole.changes();
     var rows = new ArrayList<>(Rows.erasure());
+    rows.add(tenants.abandonNamesakes(chart));
     rows.addAll(Rows.of(chart));
     rows.add(new Disk.Put(Rows.ERAS, whole.eras()));
     rows.add(tenants.reserve(chart, context.self().node()));

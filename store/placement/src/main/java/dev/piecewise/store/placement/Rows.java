@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** How charts and receipts are stored: a row for each entry, so that a change writes little. */
 public final class Rows {
   static final Bytes HELD = Bytes.of("held");
+  static final Bytes NAMESAKES = Bytes.of("namesakes");
 
   /** On a founder's disk until its first start, when its chart cannot be out of date. */
   static final Bytes UNUSED = Bytes.of("unused");

@@ -25,6 +25,9 @@ final class Tenants {
   /** Those surplus ones whose shards have since been heard to serve on other nodes. */
   private final TreeSet<Integer> superseded = new TreeSet<>();
 
+  /** Stored: those that are of an abandoned history, whose ids the cluster has given to others. */
+  private final TreeSet<Integer> namesakes = new TreeSet<>();
+
   /** What those running ones that are listed were last told. */
   private final TreeMap<Integer, Tenancy.Listed> listed = new TreeMap<>();
 
@@ -47,6 +50,22 @@ final class Tenants {
     if (context.disk().get(Rows.HELD) instanceof List<?> stored) {
       stored.forEach(group -> held.add((Integer) group));
     }
+    if (context.disk().get(Rows.NAMESAKES) instanceof List<?> stored) {
+      stored.forEach(group -> namesakes.add((Integer) group));
+    }
+  }
+
+  /**
+   * The row to store along with the chart of another history. A group that is being founded there
+   * has no history of its own yet, and so would elect a replica that merely has its id.
+   */
+  Disk.Put abandonNamesakes(Chart chart) {
+    held.stream().filter(id -> isFounding(id, chart)).forEach(namesakes::add);
+    return namesakesRow();
+  }
+
+  private static boolean isFounding(int id, Chart chart) {
+    return chart.group(id).flatMap(Group::task).orElse(null) instanceof Group.Founding;
   }
 
   /** The row to store along with a new chart. */
@@ -67,9 +86,10 @@ final class Tenants {
       if (running.add(id)) {
         Ref<Tenancy.Notice> tenant = context.create(Tenancy.TENANT, Group.nameOf(id));
         context.send(tenant, new Tenancy.Routes(chart.map()));
-        Group group = chart.group(id).orElse(null);
-        if (group != null && group.task().orElse(null) instanceof Group.Founding) {
-          context.send(tenant, new Tenancy.Found(group.members()));
+        if (namesakes.contains(id)) {
+          dismiss(id, true, context);
+        } else if (isFounding(id, chart)) {
+          context.send(tenant, new Tenancy.Found(chart.group(id).orElseThrow().members()));
         }
       }
     }
@@ -131,6 +151,9 @@ final class Tenants {
     running.remove(group);
     listed.remove(group);
     superseded.remove(group);
+    if (namesakes.remove(group)) {
+      context.disk().write(List.of(namesakesRow()));
+    }
     if (wantedOn(context.self().node(), chart).contains(group)) {
       context.mark("replica wanted again while leaving");
     } else {
@@ -146,6 +169,10 @@ final class Tenants {
 
   private Disk.Put row() {
     return new Disk.Put(Rows.HELD, List.copyOf(held));
+  }
+
+  private Disk.Put namesakesRow() {
+    return new Disk.Put(Rows.NAMESAKES, List.copyOf(namesakes));
   }
 
   private static Ref<Tenancy.Notice> tenant(int group, Context context) {

@@ -176,9 +176,16 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
     return Long.rotateLeft((hash + value + 1) * 0x9E3779B97F4A7C15L, 29);
   }
 
-  /** Whether this whole chart can have come from an earlier one by the changes that it shows. */
+  /**
+   * Whether this whole chart can have come from an earlier one by the changes that it shows. The
+   * founding entries are not compared in full, since descriptions may differ in their addresses.
+   */
   public boolean descendsFrom(Chart earlier) {
-    return earlier.with(since(earlier.epoch)).fingerprint() == fingerprint();
+    Chart rebuilt = earlier.with(since(earlier.epoch));
+    Set<Integer> shards = shards().stream().map(Group::id).collect(Collectors.toSet());
+    return rebuilt.fingerprint() == fingerprint()
+        && rebuilt.since(ShardMap.FOUNDING).equals(since(ShardMap.FOUNDING))
+        && earlier.shards().stream().map(Group::id).allMatch(shards::contains);
   }
 
   private static <T> List<T> overlay(List<T> old, List<T> news, Function<T, Integer> id) {

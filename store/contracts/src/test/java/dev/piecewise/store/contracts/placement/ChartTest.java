@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,34 @@ class ChartTest {
 
     assertThat(diverged.descendsFrom(real)).isFalse();
     assertThat(moved(FOUNDING, 0, 4).fingerprint()).isNotEqualTo(real.fingerprint());
+  }
+
+  @Test
+  void twoHistoriesThatSplitAShardAtDifferentSlotsAreToldApart() {
+    assertThat(split(FOUNDING, 100).descendsFrom(FOUNDING)).isTrue();
+    assertThat(split(FOUNDING, 100).descendsFrom(split(FOUNDING, 200))).isFalse();
+  }
+
+  @Test
+  void aShardDoesNotBecomeUnbornAgain() {
+    Chart other = moved(moved(FOUNDING, 0, 3), 0, 4);
+    long epoch = other.epoch() + 1;
+    Group child = Group.unborn(2, FOUNDERS, new Group.Founding(0, 100)).inEpoch(epoch);
+    other = other.with(new Chart(epoch, List.of(), List.of(child)));
+
+    assertThat(other.descendsFrom(split(FOUNDING, 100))).isFalse();
+  }
+
+  private static Chart split(Chart chart, int at) {
+    long epoch = chart.epoch() + 1;
+    Group parent = chart.group(0).orElseThrow();
+    Span slots = parent.share().orElseThrow().slots();
+    parent = parent.owning(new Group.Share(slots.below(at), Group.NO_PARENT, ShardMap.FOUNDING));
+    Group child =
+        Group.unborn(2, FOUNDERS, new Group.Founding(0, at))
+            .owning(new Group.Share(slots.from(at), 0, epoch));
+    return chart.with(
+        new Chart(epoch, List.of(), List.of(parent.inEpoch(epoch), child.inEpoch(epoch))));
   }
 
   private static Chart moved(Chart chart, int shard, int to) {
