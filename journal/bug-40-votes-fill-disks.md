@@ -15,6 +15,7 @@ after 417 MiB three disks of 750 MiB were full, and the cluster did not heal. An
 3. A vote that is missing in such a stretch may have been deleted, or never cast. The attempt's slots tell which, so a shard that has asked three times in vain names them (`Appeal`).
    If one of them was not clear, the vote would have been kept, and the answer is a refusal. Otherwise it is `Forgotten`, which decides nothing. One predicate serves both the deleting and the answering.
 4. Both sides of a split hold the attempts that were undecided, and only one owns the slot that names a part. So neither calls those stamps clear.
+5. `recover` counts thinned votes as forgotten when it [lists what it gives up](bug-27-recover-does-not-list.md) (`LossesTest.votesThatWereThinnedCountAsForgotten`).
 
 **Tests.** `OutageTest`, whose four cases fail without thinning. Its case with a split also fails without step 4, and two cases fail if votes that name a silent slot are deleted.
 The checks `participant.progress.thinned` and `participant.refines-shard.thinned` find that last fault too, and `participant.progress.thinned-split` adds a split.

@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.participant.Stored.Stretch;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import dev.piecewise.store.server.node.Remains;
 import dev.piecewise.store.server.node.Remains.Kind;
@@ -104,9 +105,11 @@ final class Losses {
   private record Damaged(int shard, Span slots, Optional<Source> source) {}
 
   /** What a damaged shard will still have. */
-  private record Kept(long forgottenBelow, Set<Attempt> votes) {
-    boolean has(Attempt attempt) {
-      return attempt.stamp() < forgottenBelow || votes.contains(attempt);
+  private record Kept(long forgottenBelow, Set<Stretch> thinned, Set<Attempt> votes) {
+    boolean has(Sign sign) {
+      return sign.attempt().stamp() < forgottenBelow
+          || votes.contains(sign.attempt())
+          || thinned.stream().anyMatch(it -> it.drops(sign.attempt(), sign.slots()));
     }
   }
 
@@ -131,19 +134,25 @@ final class Losses {
     long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
     var search = new Search(kept);
     long forgottenBelow = 0;
+    var thinned = new HashSet<Stretch>();
     for (SurvivingReplicas shard : groups) {
       Optional<Source> source = shard.group().slots() == null ? Optional.empty() : sourceOf(shard);
       if (source.isPresent()) {
         Consumer<Sign> reader = sign -> search.take(source.get().shard(), sign);
         forgottenBelow =
-            Math.max(forgottenBelow, read(source.get(), leastStamp, Remains.FROM_IDS, reader));
+            Math.max(
+                forgottenBelow, read(source.get(), leastStamp, Remains.FROM_IDS, thinned, reader));
       }
     }
     search.found.keySet().removeAll(search.refused);
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
     for (Damaged shard : damagedAmong(groups)) {
-      String gap =
-          forgottenBelow > kept.get(shard).forgottenBelow() ? timeOf(forgottenBelow) : null;
+      long goneBelow =
+          thinned.stream()
+              .filter(it -> !it.keepsAll(shard.slots()))
+              .mapToLong(Stretch::below)
+              .reduce(forgottenBelow, Math::max);
+      String gap = goneBelow > kept.get(shard).forgottenBelow() ? timeOf(goneBelow) : null;
       var unknown =
           new Unknown(
               shard.shard(), shard.slots().first(), shard.slots().last(), gap, search.tooMany);
@@ -174,7 +183,7 @@ final class Losses {
       List<Integer> lostOn =
           kept.keySet().stream()
               .filter(it -> sign.slots().stream().anyMatch(it.slots()::contains))
-              .filter(it -> !kept.get(it).has(attempt))
+              .filter(it -> !kept.get(it).has(sign))
               .map(Damaged::shard)
               .sorted()
               .toList();
@@ -198,12 +207,22 @@ final class Losses {
   private Kept keptBy(Damaged shard) {
     var votes = new HashSet<Attempt>();
     Consumer<Sign> reader = sign -> votes.add(sign.attempt());
-    return new Kept(
-        shard.source().map(it -> read(it, 0, Remains.FROM_VOTES, reader)).orElse(0L), votes);
+    var thinned = new HashSet<Stretch>();
+    long forgottenBelow =
+        shard.source().map(it -> read(it, 0, Remains.FROM_VOTES, thinned, reader)).orElse(0L);
+    return new Kept(forgottenBelow, thinned, votes);
   }
 
-  /** Returns the stamp below which the replica has forgotten its votes. */
-  private long read(Source source, long leastStamp, String firstRow, Consumer<Sign> reader) {
+  /**
+   * Returns the stamp below which the replica has forgotten its votes, and adds what it has
+   * thinned.
+   */
+  private long read(
+      Source source,
+      long leastStamp,
+      String firstRow,
+      Set<Stretch> thinned,
+      Consumer<Sign> reader) {
     long forgottenBelow = 0;
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
@@ -216,6 +235,7 @@ final class Losses {
                     : List.of("ROWS", source.shard(), leastStamp, next));
         page.signs().forEach(reader);
         forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
+        thinned.addAll(page.thinned());
         next = page.next();
       }
     }

@@ -7,6 +7,7 @@ import dev.piecewise.cli.cluster.Losses.Transaction;
 import dev.piecewise.cli.cluster.Losses.Unknown;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.participant.Stored.Stretch;
 import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
@@ -14,7 +15,9 @@ import dev.piecewise.store.server.node.Remains;
 import dev.piecewise.store.server.node.Remains.Kind;
 import dev.piecewise.store.server.node.Remains.Sign;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +26,7 @@ class LossesTest {
   private final List<List<Sign>> signs =
       List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final long[] forgottenBelow = new long[3];
+  private final Map<Integer, List<Stretch>> thinned = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
 
@@ -77,6 +81,21 @@ class LossesTest {
         .contains("slots 20-29", "cannot know", "half applied");
   }
 
+  /** Shard 2 went out first, and the other two went on deleting the votes that did not name it. */
+  @Test
+  void votesThatWereThinnedCountAsForgotten() {
+    var stretch = new Stretch(0, 60, List.of(new Span(20, 29)));
+    thinned.put(0, List.of(stretch));
+    thinned.put(1, List.of(stretch));
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(0, 6, Kind.OUTCOME, List.of(0, 10, 20));
+    list();
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1, 2));
+    assertThat(unknown)
+        .extracting(Unknown::votesForgottenBefore)
+        .containsExactly("1970-01-01T00:01:00Z", null);
+  }
+
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
     signs.get(shard).add(new Sign(new Attempt(stamp, 0, 0), kind, slots, null, List.of(keys)));
   }
@@ -118,8 +137,10 @@ class LossesTest {
             ? Integer.parseInt((String) step.get(3)) - 1
             : Integer.MAX_VALUE;
     return index < signs.get(shard).size()
-        ? new Remains(Integer.toString(index + 2), 0, List.of(signs.get(shard).get(index)))
-        : new Remains(null, forgottenBelow[shard], List.of());
+        ? new Remains(
+            Integer.toString(index + 2), 0, List.of(), List.of(signs.get(shard).get(index)))
+        : new Remains(
+            null, forgottenBelow[shard], thinned.getOrDefault(shard, List.of()), List.of());
   }
 
   private static SurvivingReplicas survivor(int shard) {

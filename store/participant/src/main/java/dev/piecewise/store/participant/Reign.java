@@ -134,14 +134,8 @@ final class Reign {
 
   void take(Shard.Request request, Context context) {
     switch (request) {
-      case Shard.Prepare prepare -> {
-        compareBirth(prepare, context);
-        admit(Ticket.of(prepare), context);
-      }
-      case Shard.Dated dated -> {
-        compareBirth(dated.prepare(), context);
-        admit(Ticket.of(dated), context);
-      }
+      case Shard.Prepare prepare -> admit(Ticket.of(prepare), context);
+      case Shard.Dated dated -> admit(Ticket.of(dated), context);
       case Shard.Read read -> admit(Ticket.of(read), context);
       case Shard.Expire expire -> {
         if (desk.keyspace.judge().hasExpired(expire.untilMillis())) {
@@ -323,22 +317,28 @@ final class Reign {
     }
   }
 
-  /** Newcomers from a clock that lags would pass the waiters from any other, without end. */
-  private void compareBirth(Shard.Prepare prepare, Context context) {
-    if (prepare.slots().size() > 1) {
-      long born = prepare.age().bornMillis();
+  /**
+   * Newcomers from a clock that lags would pass the waiters from any other, without end. Ages
+   * matter only on keys that someone else holds or waits for.
+   */
+  private void compareBirth(Ticket ticket, Context context) {
+    if (ticket.spansShards()) {
+      long born = ticket.rank.age().bornMillis();
       latestBirthMillis = Math.max(latestBirthMillis, born);
       if (latestBirthMillis > toldBirthMillis + Age.TOLERANCE_MILLIS) {
         toldBirthMillis = latestBirthMillis;
         toldOfBirth.clear();
       }
-      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS && toldOfBirth.add(prepare.client())) {
-        context.send(prepare.client(), new Shard.LatestBirth(latestBirthMillis));
+      if (latestBirthMillis - born > Age.TOLERANCE_MILLIS
+          && ticket.rows().stream().anyMatch(desk.locks::isInUse)
+          && toldOfBirth.add(ticket.client)) {
+        context.send(ticket.client, new Shard.LatestBirth(latestBirthMillis));
       }
     }
   }
 
   private void admit(Ticket ticket, Context context) {
+    compareBirth(ticket, context);
     boolean room =
         desk.admission.hasRoomFor(ticket, context) && (ticket.isRead() || !splitting.isBehind());
     if (accepts(ticket.client, RowKeys.slotIn(ticket.rows().getFirst()), room, context)) {

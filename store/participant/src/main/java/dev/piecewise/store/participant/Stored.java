@@ -147,8 +147,16 @@ public sealed interface Stored extends Table.Sized {
       kept = List.copyOf(kept);
     }
 
-    boolean keeps(List<Integer> slots) {
-      return slots.stream().anyMatch(slot -> kept.stream().anyMatch(it -> it.contains(slot)));
+    /** Whether the vote on an attempt with these slots may go. With none, on any attempt. */
+    public boolean drops(Attempt attempt, List<Integer> slots) {
+      return from <= attempt.stamp()
+          && attempt.stamp() < below
+          && slots.stream().noneMatch(slot -> kept.stream().anyMatch(it -> it.contains(slot)));
+    }
+
+    /** Whether it keeps every vote that names any of these slots. */
+    public boolean keepsAll(Span slots) {
+      return kept.stream().anyMatch(it -> it.contains(slots.first()) && it.contains(slots.last()));
     }
 
     Stretch alsoKeeping(List<Span> more) {

@@ -11,7 +11,6 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Deletes votes one by one while {@link Forgetting} stalls, which it does for as long as any shard
@@ -69,7 +68,7 @@ final class Thinning {
 
   /** Whether the vote on an attempt may be gone. With no slots, it answers for any attempt. */
   boolean mayHaveDeleted(Attempt attempt, List<Integer> slots) {
-    return stretchOf(attempt).filter(stretch -> !stretch.keeps(slots)).isPresent();
+    return stretches.stream().anyMatch(stretch -> stretch.drops(attempt, slots));
   }
 
   /** The shard is about to be split. Both sides will hold its attempts, whatever their slots. */
@@ -207,12 +206,6 @@ final class Thinning {
       next = new Stored.Stretch(stretches.removeLast().from(), next.below(), next.kept());
     }
     stretches.add(next);
-  }
-
-  private Optional<Stored.Stretch> stretchOf(Attempt attempt) {
-    return stretches.stream()
-        .filter(it -> it.from() <= attempt.stamp() && attempt.stamp() < it.below())
-        .findFirst();
   }
 
   private void stopAsking() {

@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.participant.Stored;
 import java.util.List;
 
 /**
@@ -9,8 +10,10 @@ import java.util.List;
  * @param next the position or key at which the next page begins, or null if this is the last
  * @param forgottenBelow the attempts stamped below this have ended here and have no vote any more,
  *     as far as this page shows
+ * @param thinned the later stamps among which some attempts have no vote any more, likewise
  */
-public record Remains(String next, long forgottenBelow, List<Sign> signs) {
+public record Remains(
+    String next, long forgottenBelow, List<Stored.Stretch> thinned, List<Sign> signs) {
   /** The key at which a reading of all that a table shows begins. */
   public static final String FROM_IDS = "66";
 

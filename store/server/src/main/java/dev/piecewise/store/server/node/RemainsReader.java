@@ -20,8 +20,10 @@ import dev.piecewise.store.table.TableReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reads one page of {@link Remains} from the disks of a replica, which need not have a leader. It
@@ -37,6 +39,7 @@ final class RemainsReader {
   private final long leastStamp;
   private final long began = System.nanoTime();
   private final List<Sign> signs = new ArrayList<>();
+  private final Set<Stored.Stretch> thinned = new LinkedHashSet<>();
   private long forgottenBelow;
 
   RemainsReader(Node node, int shard, long leastStamp) {
@@ -91,6 +94,7 @@ final class RemainsReader {
     switch (value) {
       case Stored.Watermarks marks ->
           forgottenBelow = Math.max(forgottenBelow, marks.forgottenBelow());
+      case Stored.Thinned it -> thinned.addAll(it.stretches());
       case Stored.Cast(Vote.Yes _, var slots) ->
           note(RowKeys.attemptIn(row), Kind.YES, slots, null, List.of());
       case Stored.Cast(_, var slots) ->
@@ -121,6 +125,6 @@ final class RemainsReader {
   }
 
   private Remains page(String next) {
-    return new Remains(next, forgottenBelow, signs);
+    return new Remains(next, forgottenBelow, List.copyOf(thinned), signs);
   }
 }
