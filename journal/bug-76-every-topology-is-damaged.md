@@ -24,3 +24,5 @@ on its former nodes, perhaps empty. `recover` warns of that, and says what each 
 After a kill, before the tables were saved, `recover` starts the shard empty and says so. The review also moved the groups to two new nodes while founders were down, stopped the new nodes, and damaged all three
 founders' topologies. With their old descriptions they took the founding chart, but answered `-TRYAGAIN` until the new nodes were back, and then gave the latest value. Meanwhile `status` advised
 `recover` for the directory, although starting the new nodes was the cure. It cannot know of them.
+
+The script that first showed the bug never ran `recover`. With that one step added, it passes.
