@@ -41,7 +41,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
-| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed |
+| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed as far as is possible |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
 | B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed as far as is possible |

@@ -1,6 +1,6 @@
 # B16. A folder from an abandoned history erased live replicas
 
-**State: fixed.** An independent review found it at faa236d.
+**State: fixed, but for one case that cannot be decided.** An independent review found it at faa236d.
 
 **How it showed.** A cluster is put back to Monday's backup, by a cold restore or by `recover`, and works on. Then one node gets its folder of Tuesday, when a shard had
 been moved. The shard's three healthy replicas erased themselves, and all 40 keys that were written after the restore were gone. If Tuesday had a split instead, the node
@@ -24,8 +24,9 @@ stayed `recovering`. And if the operator's clock was a day ahead during one `rec
 Afterwards a topology that lacks the era goes nowhere. Its host replaces it, when the directory has proven its own to be current or two nodes have answered with a younger one, and the node starts again within its process.
 
 **What cannot be decided.** Nodes that all go back *in place* begin an era without knowing it. If a folder then turns up that knows nodes which they do not, the cluster may be living on at those nodes:
-this is [B26](bug-26-former-nodes-that-are-cut-off.md), seen from the other side. So only an era that `recover` began holds against such a folder. Otherwise its topology is taken, a shard that it had moved stops,
-and [nothing is erased](bug-21-last-copy-is-erased.md). The same goes while no era has begun, because a node that holds replicas has been down since the restore.
+this is [B26](bug-26-former-nodes-that-are-cut-off.md), seen from the other side. So only an era that `recover` began holds against such a folder. Otherwise its topology is taken, and a shard that it had moved stops
+until the operator has chosen. Only if most of that shard's nodes return with the same history does it serve from them, as it must in the case of B26. The same goes while no era has begun, because a node that may hold replicas
+has been down since the restore. `known-issues/run B16` shows the stop.
 
 **Tests.** `RestoredDisksTest` drives three replicas through a Tuesday with no, one and three restarts, beside a leader and in a restart of all, and has the checker search from those disks.
 `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` does it with a move and a split on real processes, in place. The checker's own faults cannot make this defect, since its old disks never come from another history.
@@ -36,3 +37,10 @@ The scripts pass in the modes `one-recovery` and `cold-restore` (in place), and 
 **What failed.** The first version stopped a group for good when all its nodes restarted with one such disk, which is within the promises. It also deadlocked there a second way: the host could not learn the topology
 without the directory, which waited for that host's replica. The two rules that use clocks came from that. A first draft put the eras into the epoch, which would have kept the founder of
 [B19](bug-19-former-sole-member.md) from ever hearing better.
+
+**What the check of the promises found.** It broke this fix four times under load, each at its first try. The first three have tests in `RestoredDisksTest` that failed before the repair.
+
+- **Wrong answers and lost writes.** A log that the topology had left behind gave up its origin, which was meant for B19. With Tuesday's topology that let Tuesday's one log win the votes of Wednesday's running replicas. Now only a former sole member gives it up.
+- A follower that had forgotten entries in a later term than the leader's crashed at each append, for ever.
+- A replica that was erased on Tuesday kept a note of where its log had ended, and refused to vote for Wednesday's shorter one. The note now has its history.
+- With Tuesday's clocks a day ahead, a restart of all stops, as it should. But `status` said to wait for an election. It now names the nodes whose histories differ.

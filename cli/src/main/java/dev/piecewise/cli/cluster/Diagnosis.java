@@ -39,6 +39,16 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return new Diagnosis(causes, reason, cureForOutage(causes, voters));
   }
 
+  /** The same causes, where a restarted node has found that others have another history. */
+  Diagnosis ofRivals(int node, List<Integer> strangers) {
+    return new Diagnosis(
+        causes,
+        "The folder of node %d has another history than that of %s, as after a restore."
+            .formatted(node, name(strangers)),
+        "If that lasts, move away the folders of the history that you give up, and start their"
+            + " nodes on empty ones.");
+  }
+
   /** The same causes, where no node that answers has a topology. */
   Diagnosis withoutTopology() {
     return new Diagnosis(

@@ -309,6 +309,17 @@ public record Survey(
       if (!reports.isEmpty() && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
+      Optional<NodeReport> estranged =
+          members.stream()
+              .filter(reports::containsKey)
+              .map(reports::get)
+              .filter(it -> !it.strangers().isEmpty())
+              .findFirst();
+      if (estranged.isPresent()) {
+        return new Verdict(
+            Health.UNAVAILABLE,
+            diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
+      }
       // A sole member waits for every guest of its move, and the topology here does not name them.
       boolean soleMember = voters == 1 && conditions.containsValue(ReplicaCondition.RESTARTED);
       return new Verdict(

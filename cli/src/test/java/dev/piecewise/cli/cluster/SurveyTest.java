@@ -50,6 +50,7 @@ class SurveyTest {
               7,
               List.of(),
               List.of(),
+              List.of(),
               null,
               leading,
               null,
@@ -117,6 +118,7 @@ class SurveyTest {
             -1,
             List.of(2, 3),
             List.of(),
+            List.of(),
             null,
             List.of(),
             null,
@@ -126,6 +128,18 @@ class SurveyTest {
     Status status =
         new Survey(all.config().withNodes(nodes), all.atlas(), all.reports(), List.of()).status();
     assertThat(status.ownerOf(0).diagnosis().cure()).startsWith("Start node 1,");
+  }
+
+  @Test
+  void foldersOfDifferentHistoriesAreNamed() {
+    Survey survey =
+        survey(
+            List.of(),
+            report(0, List.of(1, 2), replica(0, false, State.RESTARTED)),
+            report(1, replica(0, false, State.RESTARTED)),
+            report(2, replica(0, false, State.RESTARTED)));
+    assertThat(survey.status().ownerOf(0).diagnosis().reason())
+        .contains("node 0 has another history than that of nodes 1 and 2");
   }
 
   /** Of four nodes, with one shard on the first three. */
@@ -148,6 +162,11 @@ class SurveyTest {
   }
 
   private static NodeReport report(int id, NodeReport.Replica... replicas) {
+    return report(id, List.of(), replicas);
+  }
+
+  private static NodeReport report(
+      int id, List<Integer> strangers, NodeReport.Replica... replicas) {
     return new NodeReport(
         "",
         id,
@@ -160,6 +179,7 @@ class SurveyTest {
         false,
         0,
         List.of(),
+        strangers,
         List.of(),
         null,
         List.of(replicas),

@@ -63,10 +63,15 @@ public final class Host implements Machine<Object> {
    *
    * @param informed whether it has learned a chart no older than its start, and has acted on it
    * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
+   * @param strangers those of them that have answered with another history
    * @param groups those that it has a replica of and should
    */
   public record Status(
-      Chart chart, boolean informed, List<Integer> awaited, List<Integer> groups) {}
+      Chart chart,
+      boolean informed,
+      List<Integer> awaited,
+      List<Integer> strangers,
+      List<Integer> groups) {}
 
   private record Tick() {}
 
@@ -115,7 +120,12 @@ public final class Host implements Machine<Object> {
 
   public Status status() {
     List<Integer> awaited = sync == null ? List.of() : sync.awaited(chart);
-    return new Status(chart, ready >= syncedAt, awaited, tenants.staying());
+    return new Status(
+        chart,
+        ready >= syncedAt,
+        awaited,
+        sync == null ? List.of() : sync.strangers(),
+        tenants.staying());
   }
 
   @Override
@@ -173,6 +183,9 @@ public final class Host implements Machine<Object> {
                 && !theirs.yieldsTo(eras, chart)
                 && sync.noteYounger(reply.node());
         boolean caughtUp = hear(reply.news(), outvoted, context);
+        if (sync != null) {
+          sync.noteEra(reply.node(), eras.includes(theirs));
+        }
         if (caughtUp && reply.incarnation() == context.incarnation()) {
           if (sync != null && chart.equals(Chart.NONE)) {
             sync.noteBlank(reply.node());

@@ -38,6 +38,9 @@ final class TopologySync {
   /** Those that have answered with a younger history, which this host's chart is no part of. */
   private final TreeSet<Integer> younger = new TreeSet<>();
 
+  /** Those whose last answer was of an era that this host's history lacks. */
+  private final TreeSet<Integer> strangers = new TreeSet<>();
+
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
@@ -89,6 +92,18 @@ final class TopologySync {
   boolean noteYounger(int node) {
     younger.add(node);
     return younger.size() > 1;
+  }
+
+  void noteEra(int node, boolean isKnown) {
+    if (isKnown) {
+      strangers.remove(node);
+    } else {
+      strangers.add(node);
+    }
+  }
+
+  List<Integer> strangers() {
+    return List.copyOf(strangers);
   }
 
   void noteBlank(int node) {

@@ -114,9 +114,10 @@ final class Election {
    * stop an election, but cannot choose the wrong history.
    */
   private boolean isAbandonedFor(History offered, Context context) {
-    return self.witness().isSuspect()
-        && offered.isYoungerThan(log.history())
-        && self.hasCommittedFrom(log.history().forkFrom(offered), context.disk());
+    return log.wasErasedApartFrom(offered)
+        || (self.witness().isSuspect()
+            && offered.isYoungerThan(log.history())
+            && self.hasCommittedFrom(log.history().forkFrom(offered), context.disk()));
   }
 
   /** A learner cannot stand, so it objects only to a log that lacks what it knows is committed. */

@@ -38,7 +38,7 @@ final class Follower {
 
   void onAppend(Raft.Append append, Context context) {
     fork = log.history().forkFrom(append.history());
-    if (log.holds(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
+    if (!mayMerelyLag(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
       refuse(Math.max(append.previous().index(), append.commit()), context);
       return;
     } else if (!holds(append.previous())) {
@@ -87,6 +87,15 @@ final class Follower {
       client.fetch(leader, base.position(), context);
     }
     acknowledge(context);
+  }
+
+  /** Such a log may lack the one origin that a leader names to a replica which once held it. */
+  private boolean mayMerelyLag(Point previous) {
+    return !log.holds(previous) && hintBelow(previous.index(), previous) >= log.base().index();
+  }
+
+  private long hintBelow(long index, Point missing) {
+    return log.lastCandidateMatch(new Point(index - 1, missing.term()));
   }
 
   private boolean holds(Point point) {
@@ -139,8 +148,7 @@ final class Follower {
   }
 
   private void reject(Point missing, Context context) {
-    long below = log.holds(missing) ? fork : missing.index();
-    long hint = log.lastCandidateMatch(new Point(below - 1, missing.term()));
+    long hint = hintBelow(log.holds(missing) ? fork : missing.index(), missing);
     var reply = new Raft.Rejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
     self.send(leader, reply, context);
   }

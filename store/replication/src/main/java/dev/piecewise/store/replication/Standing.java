@@ -74,9 +74,7 @@ final class Standing {
 
   Witness witness() {
     Floor floor = floor();
-    // What a log has committed since the topology left it behind binds nobody.
-    Optional<Origin> origin =
-        floor.isReachedByMembersOf(log) ? log.committedHistory().last() : Optional.empty();
+    Optional<Origin> origin = isOutgrown() ? Optional.empty() : log.committedHistory().last();
     return new Witness(
         node, incarnation, epoch, isListed(), log.isRefilling(), floor, log.place(), origin);
   }
@@ -118,10 +116,18 @@ final class Standing {
 
   void becomeListed(Log.Listed latest) {
     listing = latest;
-    // A sole member takes part in every move, so it can have missed one only on an old disk.
-    if (log.members().everyone().equals(List.of(node)) && !floor().isReachedByMembersOf(log)) {
+    if (isOutgrown()) {
       becomeSuspect();
     }
+  }
+
+  /**
+   * A sole member takes part in every move, so it can have missed one only on an old disk. That is
+   * one damaged disk, so what it has committed by itself must not stop the others. Any other log
+   * that the topology has left behind may be the true one, and the topology abandoned.
+   */
+  private boolean isOutgrown() {
+    return !floor().isReachedByMembersOf(log) && log.members().everyone().equals(List.of(node));
   }
 
   /** It was cleared in another history, which means nothing in its group's. */

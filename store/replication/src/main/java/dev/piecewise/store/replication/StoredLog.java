@@ -48,7 +48,7 @@ final class StoredLog {
   private final List<Long> syncing = new ArrayList<>();
 
   /** Where this log ended when it was last erased, or null if it never was. */
-  private final Point floor;
+  private final Mark floor;
 
   /**
    * Whether this log began with nothing, and may still lack what an earlier one held. It is stored
@@ -83,7 +83,7 @@ final class StoredLog {
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
-    floor = (Point) disk.get(FLOOR);
+    floor = (Mark) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
       copied = before != place && !isBlank();
@@ -191,7 +191,9 @@ final class StoredLog {
             new Disk.Delete(REFILLING),
             new Disk.Delete(COMMITTED_ORIGIN),
             new Disk.Delete(ForcedRestart.TARGET),
-            abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
+            abandoned
+                ? new Disk.Delete(FLOOR)
+                : new Disk.Put(FLOOR, isBelowItsFloor() ? floor : summaryAt(last))));
   }
 
   /**
@@ -199,8 +201,18 @@ final class StoredLog {
    * must match this.
    */
   Point furthest() {
-    boolean isBehind = refilling && floor != null && floor.compareTo(pointAt(last)) > 0;
-    return isBehind ? floor : pointAt(last);
+    return isBelowItsFloor() ? floor.point() : pointAt(last);
+  }
+
+  private boolean isBelowItsFloor() {
+    return refilling && floor != null && floor.point().compareTo(pointAt(last)) > 0;
+  }
+
+  /** Whether what it held before it was erased went on in an older history than this one. */
+  boolean wasErasedApartFrom(History offered) {
+    return isBelowItsFloor()
+        && offered.isYoungerThan(floor.history())
+        && floor.history().forkFrom(offered) <= floor.index();
   }
 
   Mark base() {
@@ -359,16 +371,18 @@ final class StoredLog {
   void forgetUpTo(long position, Disk disk) {
     long index = indexOf(position);
     Require.that(index <= commit, "only committed entries are forgotten");
+    rebase(summaryAt(index), new ArrayList<>(), disk);
+  }
+
+  private Mark summaryAt(long index) {
     Mark before = markAt(index);
-    var summary =
-        new Mark(
-            index,
-            before.term(),
-            position,
-            before.members(),
-            before.registrations(),
-            before.history());
-    rebase(summary, new ArrayList<>(), disk);
+    return new Mark(
+        index,
+        before.term(),
+        positionAt(index),
+        before.members(),
+        before.registrations(),
+        before.history());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */

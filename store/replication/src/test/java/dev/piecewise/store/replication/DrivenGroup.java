@@ -98,7 +98,7 @@ final class DrivenGroup {
     private final Map<String, Long> holds = new HashMap<>();
     private Replica replica;
     private long incarnation;
-    private long reign;
+    long reign;
     private long position;
 
     private Node(int id) {
@@ -145,6 +145,11 @@ final class DrivenGroup {
         replica.receive(new Log.Propose(reign, command), this);
         settle();
       }
+    }
+
+    void take(Log.Request request) {
+      replica.receive(request, this);
+      settle();
     }
 
     void beat(int times) {

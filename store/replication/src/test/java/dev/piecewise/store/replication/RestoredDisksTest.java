@@ -60,9 +60,7 @@ class RestoredDisksTest {
     }
     write(TUESDAY, 3);
     List<Backup> tuesday = backUp();
-    group.clockMillis++;
-    ALL.forEach(id -> group.node(id).restore(monday.get(id)));
-    group.restartAll();
+    goBackTo(monday);
     return tuesday;
   }
 
@@ -102,6 +100,62 @@ class RestoredDisksTest {
     group.restartAll();
     assertThat(group.leader()).isEmpty();
     assertThat(group.node(2).applied).containsExactly(MONDAY, WEDNESDAY, WEDNESDAY);
+  }
+
+  @Test
+  void soIsOneThatHasForgottenItsEntriesInLaterTerms() {
+    write(MONDAY, 1);
+    List<Backup> monday = backUp();
+    group.restartAll();
+    group.restartAll();
+    write(TUESDAY, 70);
+    Backup tuesday = group.node(2).backUp();
+    assertThat(group.node(2).status().baseIndex()).isPositive();
+    goBackTo(monday);
+    group.node(2).cutOff = true;
+    group.leader().orElseThrow().propose(WEDNESDAY, 80);
+
+    group.node(2).restore(tuesday);
+    group.node(2).boot();
+    group.node(2).cutOff = false;
+    group.run();
+    assertThat(group.node(2).applied).hasSize(81).doesNotContain(TUESDAY);
+  }
+
+  @Test
+  void aReplicaThatWasErasedOnTuesdayDoesNotStopARestartOfAll() {
+    group.node(0).restore(goBackToMonday(3).getFirst());
+    new StoredLog(StoredLog.ANYWHERE, group.node(0)).erase(false, group.node(0));
+    group.node(0).restore(new Backup(Map.copyOf(group.node(0).rows), List.of()));
+    group.restartAll();
+    assertAllHoldWednesday();
+  }
+
+  @Test
+  void tuesdaysTopologyStopsTheGroupButDoesNotMakeItsLogWin() {
+    write(MONDAY, 1);
+    List<Backup> monday = backUp();
+    group.restartAll();
+    Node leader = group.leader().orElseThrow();
+    leader.take(new Log.ChangeMembers(leader.reign, ALL, 5));
+    write(TUESDAY, 3);
+    Backup tuesday = group.node(2).backUp();
+    goBackTo(monday);
+    write(WEDNESDAY, 2);
+
+    group.node(2).restore(tuesday);
+    group.node(2).boot();
+    ALL.forEach(id -> group.node(id).take(new Log.Listed(5, ALL)));
+    long term = group.node(2).status().lastTerm();
+    group.run();
+    assertThat(group.node(2).status().lastTerm()).as("it has opened no term").isEqualTo(term);
+    assertThat(group.node(0).applied).containsExactly(MONDAY, WEDNESDAY, WEDNESDAY);
+  }
+
+  private void goBackTo(List<Backup> disks) {
+    group.clockMillis++;
+    ALL.forEach(id -> group.node(id).restore(disks.get(id)));
+    group.restartAll();
   }
 
   @Test

@@ -142,6 +142,7 @@ final class Admin implements AutoCloseable {
         node.isDiskHung(),
         host.chart().epoch(),
         host.awaited(),
+        host.strangers(),
         node.heard(),
         Usage.now(),
         List.copyOf(replicas.values()),

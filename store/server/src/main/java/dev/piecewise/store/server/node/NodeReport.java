@@ -15,6 +15,7 @@ import java.util.Map;
  * @param diskHung whether a write to its folder has been waiting for seconds
  * @param epoch that of its chart, or -1 if it has none
  * @param awaited the nodes whose topology it must still hear, all but one, to confirm its own
+ * @param strangers those of them whose topology is of another history
  * @param heard the nodes that have lately spoken to it
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
@@ -31,6 +32,7 @@ public record NodeReport(
     boolean diskHung,
     long epoch,
     List<Integer> awaited,
+    List<Integer> strangers,
     List<Integer> heard,
     Usage usage,
     List<Replica> replicas,
