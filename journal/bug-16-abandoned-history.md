@@ -36,3 +36,17 @@ The scripts pass in the modes `one-recovery` and `cold-restore` (in place), and 
 **What failed.** The first version stopped a group for good when all its nodes restarted with one such disk, which is within the promises. It also deadlocked there a second way: the host could not learn the topology
 without the directory, which waited for that host's replica. The two rules that use clocks came from that. A first draft put the eras into the epoch, which would have kept the founder of
 [B19](bug-19-former-sole-member.md) from ever hearing better.
+
+**Review.** An independent review broke the fix in three ways, each on real processes. All three are fixed, each with a test that failed before.
+
+- An origin counted as committed only once a command followed it. So a shard that had served only reads since the restore took Tuesday's values back in a restart of all, and beside a leader it could stop electing.
+  A log now notes when its origin commits (`RestoredDisksTest.itLosesThoughNothingWasWrittenSinceTheRestore`). The note is durable with the disk's next sync, which comes within about a second.
+- If both days had split a shard, at different slots, the two topologies had the same fingerprint. The node kept Tuesday's, and refused 19 of 40 keys. `Chart.descendsFrom` now compares the entries themselves.
+- If the node came back while Wednesday was founding a child with the id of Tuesday's, the split never ended. A host that replaces its topology now empties such a replica first. `AbandonedChartTest` and `ChartTest` show these two.
+
+It found no good replica refused. In a build in which each refusal, disowning, blank vote and replaced topology was an error, 57 checks of replication, placement and the store ran for 200 s without one.
+Twenty restarts of all nodes, the last with a disk from more than 16 eras before, ended unattended. Tuesday's folder of a coordinator, of a node that had joined, and of one that knew a removal caught up under load.
+
+With one piece taken out at a time, `RestoredDisksTest` failed without the follower's refusal, the origin in a vote, the blank vote, the disowning, and its rule for all members but one. `RestoreTest` failed without eras.
+No test failed when a blank vote did not count as a lost log, since two foreign followers also keep a leader from committing.
+From reading alone: if `recover` is interrupted after it has forced a replica that had lost its log, a second run may take the other logs for a rival history, and ask for their folders to be moved away.

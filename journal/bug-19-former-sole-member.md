@@ -23,3 +23,5 @@ the candidate's. Otherwise a tail that the member had sent but not synced would 
 
 A second review found that this change could stop an election for good. Only a restarted candidate asked the guests, so a guest with the longest log won each poll and no vote.
 Every candidate now asks them (`GuestElectionTest`, which failed before).
+
+A third review read the changes that came with histories. `store.former-sole-member` ran in [a build that allows no refusal](bug-16-abandoned-history.md), and found nothing.

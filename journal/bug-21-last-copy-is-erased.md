@@ -29,3 +29,5 @@ the files of the damaged replicas.
 
 **Review.** An independent review read every path that erases or renames a store. Only a draft of a salvaged log is ever deleted, and only while the old log exists. It found one way left to lose
 files, through a bad sector in the manifest, and closed it ([B69](bug-69-bad-disk-is-never-replaced.md)).
+
+A second review read `Keepers` and reran the script, and found nothing. Both cases of `aFormerReplicaStaysWhileItMayBeTheLastCopy` fail when a host erases what it should keep.

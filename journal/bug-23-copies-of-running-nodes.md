@@ -14,3 +14,5 @@ balances of 100 and 100 had become 100 and 130.
 
 **The fix left to try.** Let a vote carry the position at which it is durable, and the write that commits an attempt cite the other shards' positions. After a restart of all, the nodes exchange what their logs cite, and that becomes a floor.
 A vector of each node's syncs on every frame would do the same, but grows with the cluster.
+
+**Review.** An independent review reran the script with copied files: no shard serves. It saw the test fail when every folder has the same place.

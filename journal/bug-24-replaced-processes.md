@@ -21,3 +21,7 @@ change between mounts would make every restart of all look like that.
 
 **Where no fix is possible.** Two originals that are cut off together are a majority, and must serve. So the replacements can only wait, and an operator who runs `recover` must first make sure that the originals never run again.
 A clone of a disk at the same address, in a network that is split between the two, sees exactly what a restart sees.
+
+**Review.** An independent review read `Place` for a crash at each of its steps, and found none that turns an original into a copy. It did not try a power cut or a full disk. A lone node on a copy waits, says why, and serves after `recover`.
+`aLeaderCommitsNothingWithTwoReplacementsWhoseOriginalsMayRun` fails if a log does not know that it was copied, `aReplacedProcessThatRestartsCountsAsALostDisk` without the place in registrations,
+and `copiesOfMostFoldersServeOnlyOnAnOperatorsWord` when every folder has the same place.

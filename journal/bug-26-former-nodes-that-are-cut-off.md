@@ -14,3 +14,5 @@ Nodes that do serve in this way [stop as soon as they hear better](bug-04-remove
 So the nodes serve in both cases or in neither, and a restart of all nodes on their own disks must stay unattended. [former-replicas.md](former-replicas.md) has more.
 
 **The test.** `known-issues/run B26` runs [former-nodes-that-are-cut-off.py](../known-issues/scripts/former-nodes-that-are-cut-off.py) with disks that go back in place, and is expected to fail.
+
+**Review.** An independent review reran the script with copied files: the former nodes neither answer nor write. It saw the test fail when every folder has the same place.

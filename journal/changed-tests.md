@@ -262,10 +262,21 @@ or the real piece has had fewer than 100 runs. The assertion is the same, and a 
 
 # Other changes since faa236d
 
-These were read once more at the end. The changes to `RemovalChecks` and `Sites` were read only by their author.
+These were read once more at the end. The changes to `RemovalChecks` and `Sites` had their independent review later, and it is recorded below.
 
 | Change | Judgement |
 |---|---|
 | `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
 | `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
 | `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
+
+# Old disks that go back in place
+
+An independent review read these.
+
+| Change | Judgement |
+|---|---|
+| `DurabilityTest`, `FormerReplicasTest`, `RecoverTest`, `ShardReconciliationTest` and the audit's `Damage` put old folders back with `Snapshot.putBack` | As strict. A node would now know a copy and count it as lost, so these tests would pass without the rules that they are for. In place, it sees what it saw before. No assertion, limit or seed changed |
+| `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` is unchanged, and its old folders are now known to be copies | It still demands that all three hear of their removal and stop |
+| `RemovalChecks` gained `placement.removal.while-it-reports` | Only an addition. It demands the mark of the request that is held up, and `live-node-is-declared-lost` shows that it can fail |
+| `Sites` tells each host that its founding is confirmed | As strict: that is how every host behaved before the setting existed. The checks that use `Sites` do not cover an unconfirmed founding |
