@@ -306,7 +306,9 @@ public record Survey(
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
       Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
-      if (!reports.isEmpty() && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
+      if (!conditions.containsValue(ReplicaCondition.DOWN)
+          && !reports.isEmpty()
+          && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
       Optional<NodeReport> estranged =
