@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -80,11 +81,17 @@ public final class Inquiry {
       acceptor = Thread.ofVirtual().start(this::accept);
     }
 
+    /** Like a {@link Crowd}, it makes room for a newcomer by hanging up on the oldest. */
     private void accept() {
+      var latest = new ArrayDeque<Socket>();
       while (!listener.isClosed()) {
         try {
           Socket socket = listener.accept();
           Thread.ofVirtual().start(() -> respond(socket));
+          latest.add(socket);
+          if (latest.size() > Crowd.MOST_STRANGERS) {
+            latest.remove().close();
+          }
         } catch (IOException _) {
           // Either this is being closed, or the inquirer will ask again.
         }

@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +114,28 @@ class HandshakeTest implements Network.Listener {
     InetSocketAddress unfounded = freeAddress();
     try (var _ = new Inquiry.Responder(SECRET, unfounded, new Inquiry.Answer(0, "cluster", ""))) {
       assertThat(dialWith(forgery, unfounded, INQUIRY)).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatAwaitsItsFoundingKeepsOnlySoManyStrangers() throws IOException {
+    InetSocketAddress unfounded = freeAddress();
+    var strangers = new ArrayList<Socket>();
+    try (var _ = new Inquiry.Responder(SECRET, unfounded, new Inquiry.Answer(0, "cluster", ""))) {
+      while (strangers.size() <= Crowd.MOST_STRANGERS) {
+        strangers.add(dial(unfounded));
+      }
+      // Once a later inquiry has its answer, all of those have been accepted.
+      while (Inquiry.ask(SECRET, address, 0, unfounded).isEmpty()) {
+        assertThat(Thread.interrupted()).isFalse();
+      }
+      Socket first = strangers.getFirst();
+      var handshake = Handshake.dialling(SECRET, 0, Endpoints.ofDialled(first));
+      assertThat(lastWords(first, bytesOf(handshake.challenge()))).isEmpty();
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
     }
   }
 
