@@ -44,11 +44,16 @@ public final class Uptime implements LongSupplier {
     return now + known.boot();
   }
 
+  /** A pause between the readings would pass for a lead, so they are then taken again. */
   private Leads measure(Leads before) {
-    long wallLead = wall.getAsLong() - monotonic.getAsLong();
-    OptionalLong booted = sinceBoot.get();
-    return new Leads(
-        wallLead, booted.isPresent() ? booted.getAsLong() - monotonic.getAsLong() : before.boot());
+    while (true) {
+      long now = monotonic.getAsLong();
+      long wallLead = wall.getAsLong() - now;
+      OptionalLong booted = sinceBoot.get();
+      if (monotonic.getAsLong() - now <= NOTICED_MILLIS) {
+        return new Leads(wallLead, booted.isPresent() ? booted.getAsLong() - now : before.boot());
+      }
+    }
   }
 
   private static OptionalLong sinceBoot() {

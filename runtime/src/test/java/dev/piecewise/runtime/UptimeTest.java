@@ -10,6 +10,8 @@ class UptimeTest {
 
   private long wallMillis;
   private long suspendedMillis;
+  private long monotonicMillis;
+  private long comingPauseMillis;
 
   @Test
   void aSuspensionCountsAndAClockThatIsSetDoesNot() {
@@ -19,5 +21,22 @@ class UptimeTest {
     wallMillis += WAIT_MILLIS;
     suspendedMillis += WAIT_MILLIS;
     assertThat(uptime.getAsLong()).isEqualTo(WAIT_MILLIS);
+  }
+
+  @Test
+  void aPauseCountsEvenIfItComesWhileTheClocksAreCompared() {
+    var uptime = new Uptime(() -> monotonicMillis, () -> wallMillis, this::sinceBootAndThenAPause);
+    wallMillis += 1_000;
+    comingPauseMillis = WAIT_MILLIS;
+    uptime.getAsLong();
+    assertThat(uptime.getAsLong()).isEqualTo(WAIT_MILLIS);
+  }
+
+  private OptionalLong sinceBootAndThenAPause() {
+    OptionalLong reading = OptionalLong.of(monotonicMillis);
+    monotonicMillis += comingPauseMillis;
+    wallMillis += comingPauseMillis;
+    comingPauseMillis = 0;
+    return reading;
   }
 }
