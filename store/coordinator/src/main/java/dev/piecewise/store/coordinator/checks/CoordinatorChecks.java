@@ -132,6 +132,13 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 1000, 2000)
             .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
             .search(Search.deep(LOOSE, 1000, 300)),
+        Scene.large(Workload.staleResend())
+            .splitting()
+            .refinement("refines.stale-resend")
+            .clockReadings(0, 1000, 2000)
+            .reachesMark(
+                COMMITTED, TRY_AGAIN, "refused: waited for too long", "withdrew an attempt")
+            .search(Search.deep(LOOSE, 300, 200)),
         Scene.large(Workload.conditions())
             .splitting()
             .refinement("refines.conditions")

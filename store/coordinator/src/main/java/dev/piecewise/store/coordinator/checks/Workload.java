@@ -163,6 +163,14 @@ record Workload(
             List.of(timed, untimed, status("{b}1"), AUDIT), List.of(timed, reuse, status("{a}2"))));
   }
 
+  /** One id through two coordinators, with a limit on its wait as the door sets one. */
+  static Workload staleResend() {
+    List<Op> ops = List.of(transfer(B, A, 1));
+    Command resent =
+        new RunOnce(Bytes.of("{b}1"), RunOnce.NO_DEADLINE, ops).staleAt(DEADLINE_MILLIS);
+    return new Workload(1, true, List.of(List.of(resent, AUDIT), List.of(resent, AUDIT)));
+  }
+
   /** Conditions and watches that fail on several shards at once, and results to put in order. */
   static Workload conditions() {
     Bytes text = Bytes.of("x");

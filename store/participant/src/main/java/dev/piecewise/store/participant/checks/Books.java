@@ -26,6 +26,10 @@ public final class Books {
     return balances(cells(view)).allMatch(balance -> balance >= 0);
   }
 
+  static boolean atMostOneCoinIsDeposited(View view) {
+    return balances(cells(view)).sum() <= balances(Workloads.OPENING.values().stream()).sum() + 1;
+  }
+
   /** Fails if an attempt was applied on one shard and not on another, or twice. */
   static boolean moneyIsConserved(View view) {
     List<Object> values = new ArrayList<>();

@@ -29,6 +29,9 @@ final class ExhaustiveChecks {
         staleLeader(),
         largeReplaced(),
         aging("late-retry", Workloads.LATE_RETRY).reachesMark("forgot an id"),
+        aging("held-up-copy", Workloads.HELD_UP_COPY)
+            .invariant("a copy that was held up is not applied", Books::atMostOneCoinIsDeposited)
+            .reachesMark("forgot an id", "refused a claim of another generation"),
         aging("long-watch", Workloads.LONG_WATCH).reachesMark("forgot a deleted key"),
         expiry(),
         abandonedAttempt());

@@ -132,6 +132,9 @@ final class Workloads {
   static final List<Errand> LATE_RETRY =
       List.of(transact(0, 0, claiming(Outcome.COMMITTED)), transact(1, 0, claiming(1)));
 
+  /** One shard: two copies of a deposit without a deadline leave at once, and may come late. */
+  static final List<Errand> HELD_UP_COPY = List.of(datedDeposit(0), datedDeposit(1));
+
   /** One shard: a claim races a resend that is thought to be late. */
   static final List<Errand> EXPIRING =
       List.of(
@@ -318,6 +321,12 @@ final class Workloads {
   private static Errand increments(long age) {
     return transact(
         0, age, Part.of(new Op.Increment(HERE, 1)), Part.of(new Op.Increment(THERE, -1)));
+  }
+
+  private static Errand datedDeposit(long stamp) {
+    var outcome = new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED);
+    var part = new Part(Optional.of(new Part.Claim(ID, outcome)), List.of(new Op.Add(HERE, 1)));
+    return new Errand.Dated(stamp, 0, part);
   }
 
   private static Errand transact(long stamp, long age, Part... parts) {

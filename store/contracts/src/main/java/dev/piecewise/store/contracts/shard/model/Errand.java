@@ -10,7 +10,13 @@ import java.util.List;
 
 /** Something that {@link AnyCoordinator} may ask of the shards. */
 public sealed interface Errand
-    permits Errand.Transact, Errand.Read, Errand.Expire, Errand.Scan, Errand.Count, Repertoire {
+    permits Errand.Transact,
+        Errand.Dated,
+        Errand.Read,
+        Errand.Expire,
+        Errand.Scan,
+        Errand.Count,
+        Repertoire {
   /** One request, and a slot of the shard that it is for. */
   record Routed(int slot, Shard.Request request) {}
 
@@ -30,6 +36,15 @@ public sealed interface Errand
           .map(part -> new Shard.Prepare(attempt, new Age(age, 0), slots, part, client))
           .map(prepare -> new Routed(prepare.part().slot(), prepare))
           .toList();
+    }
+  }
+
+  /** An attempt on one shard, which claims an id in this generation only. */
+  record Dated(long stamp, long generation, Part part) implements Errand {
+    @Override
+    public List<Routed> requests(Attempt attempt, Ref<Shard.Reply> client) {
+      var prepare = new Shard.Prepare(attempt, new Age(0, 0), List.of(part.slot()), part, client);
+      return List.of(new Routed(part.slot(), new Shard.Dated(prepare, generation)));
     }
   }
 
