@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -106,6 +107,67 @@ public sealed interface Stored extends Table.Sized {
 
   /** See {@link Judge}. */
   record Generation(long number, long expiredBelowMillis) implements Stored {}
+
+  /**
+   * How far {@link Aging} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of this generation has passed
+   * @param sweepFrom where an unfinished sweep goes on
+   */
+  record AgingProgress(long generation, long elapsedMillis, Optional<Bytes> sweepFrom)
+      implements Stored {}
+
+  /**
+   * How far {@link Forgetting} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of the period has passed
+   * @param nextSeal what is sealed at its end; 0 if it has not begun
+   * @param lastSeal what was sealed at the end of the period before
+   * @param stalledPeriods how many have ended since votes were last forgotten, up to a limit
+   */
+  record ForgettingProgress(long elapsedMillis, long nextSeal, long lastSeal, int stalledPeriods)
+      implements Stored {}
+
+  /**
+   * Where {@link Thinning} stands.
+   *
+   * @param stretches in the order of their stamps
+   * @param sweptBelow the votes below this have been looked at
+   * @param sharedBelow an attempt below this may be held on the other side of a split
+   */
+  record Thinned(List<Stretch> stretches, long sweptBelow, long sharedBelow) implements Stored {
+    public Thinned {
+      stretches = List.copyOf(stretches);
+    }
+  }
+
+  /** Among these stamps, only the votes on attempts that name a kept slot are sure to be there. */
+  record Stretch(long from, long below, List<Span> kept) {
+    public Stretch {
+      kept = List.copyOf(kept);
+    }
+
+    /** Whether the vote on an attempt with these slots may go. With none, on any attempt. */
+    public boolean drops(Attempt attempt, List<Integer> slots) {
+      return from <= attempt.stamp()
+          && attempt.stamp() < below
+          && slots.stream().noneMatch(slot -> kept.stream().anyMatch(it -> it.contains(slot)));
+    }
+
+    /** Whether it keeps every vote that names any of these slots. */
+    public boolean keepsAll(Span slots) {
+      return kept.stream().anyMatch(it -> it.contains(slots.first()) && it.contains(slots.last()));
+    }
+
+    Stretch alsoKeeping(List<Span> more) {
+      var either = new SlotMarks();
+      kept.forEach(slots -> either.raise(slots, 1));
+      more.forEach(slots -> either.raise(slots, 1));
+      var neither = new SlotMarks();
+      either.below(1).forEach(slots -> neither.raise(slots, 1));
+      return new Stretch(from, below, neither.below(1));
+    }
+  }
 
   /** How many keys have a value. */
   record Census(long keys) implements Stored {}

@@ -8,13 +8,15 @@ import dev.piecewise.machine.Ref;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * Runs machines in virtual time, without faults and on infinitely fast processors. The checker says
- * what can happen; this says how long queues get when links and commits take what they usually do.
+ * Runs machines in virtual time, on infinitely fast processors. The checker says what can happen;
+ * this says how long queues get when links and commits take what they usually do.
  */
 final class Simulation {
   /** Between the threads of a node, and for {@link Context#soon}. */
@@ -44,6 +46,9 @@ final class Simulation {
 
   /** How much of it they hold. */
   long heldBytes;
+
+  /** The pairs of nodes between which every message is lost. */
+  final Set<Set<Integer>> cutLinks = new HashSet<>();
 
   Simulation(Pace pace) {
     this.pace = pace;
@@ -107,6 +112,9 @@ final class Simulation {
       boolean local = to.node() == address.node();
       sent.merge(message.getClass(), 1L, Long::sum);
       remoteMessages += local ? 0 : 1;
+      if (!local && !cutLinks.isEmpty() && cutLinks.contains(Set.of(to.node(), address.node()))) {
+        return;
+      }
       if (to.node() < FIRST_FOLLOWER) {
         after(local ? HOP_MICROS : pace.link(random), () -> host.machine.receive(message, host));
       } else if (message instanceof ClockPoll.Request(var leader)) {

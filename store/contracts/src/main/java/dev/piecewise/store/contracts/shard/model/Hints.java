@@ -2,14 +2,17 @@ package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A modelled lineage's advice. Anyone who has ever asked it anything may be told anything, except a
@@ -23,6 +26,15 @@ final class Hints {
   /** The same for fellow shards. */
   private final SortedMap<Ref<Fellow.Message>, List<Fellow.Message>> fellows =
       new TreeMap<>(Ballot.ByName.INSTANCE);
+
+  /** When the transactions were born that have asked for votes across shards. */
+  private final NavigableSet<Long> births = new TreeSet<>();
+
+  void saw(Shard.Prepare prepare) {
+    if (prepare.slots().size() > 1) {
+      births.add(prepare.age().bornMillis());
+    }
+  }
 
   /** Whether anyone has dated a prepare. To others a generation means nothing. */
   private boolean tellsGenerations;
@@ -57,6 +69,12 @@ final class Hints {
       offerOwed(actions, lineage, client, clients.get(client));
       actions.mishap(
           "mislead " + client, it -> it.send(client, it.choose(any(lineage, watermarks))));
+      if (!births.isEmpty() && births.last() - births.first() > Age.TOLERANCE_MILLIS) {
+        actions.mishap(
+            "tell " + client + " of a birth",
+            it ->
+                it.send(client, new Shard.LatestBirth(it.choose(List.copyOf(births.reversed())))));
+      }
     }
     for (Ref<Fellow.Message> fellow : actions.among(Ref.class, fellows.keySet())) {
       offerOwed(actions, lineage, fellow, fellows.get(fellow));
