@@ -60,7 +60,14 @@ public final class FrontDoor implements AutoCloseable {
         new ServerBootstrap()
             .group(node.eventLoops())
             .channel(Transport.serverChannel())
-            .handler(new InputAge(settings.longestWait(), Uptime.SYSTEM))
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel unbound) {
+                    var age = new InputAge(settings.longestWait(), Uptime.SYSTEM);
+                    unbound.pipeline().addLast(age, new AcceptPacing());
+                  }
+                })
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)

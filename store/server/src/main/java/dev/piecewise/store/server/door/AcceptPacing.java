@@ -1,0 +1,34 @@
+package dev.piecewise.store.server.door;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+
+/**
+ * Pauses a listener while too many of its connections wait for their threads. Each has a descriptor
+ * already, but only its thread admits or refuses it. The others wait in the kernel meanwhile.
+ */
+final class AcceptPacing extends ChannelInboundHandlerAdapter {
+  static final int MOST_WAITING = 64;
+
+  private int waiting;
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel listener = context.channel();
+    if (++waiting >= MOST_WAITING) {
+      listener.config().setAutoRead(false);
+    }
+    // This gives the connection its thread, and a task there that comes before the one below.
+    context.fireChannelRead(accepted);
+    ((Channel) accepted)
+        .eventLoop()
+        .execute(() -> listener.eventLoop().execute(() -> seenTo(listener)));
+  }
+
+  private void seenTo(Channel listener) {
+    if (waiting-- == MOST_WAITING && listener.isOpen()) {
+      listener.config().setAutoRead(true);
+    }
+  }
+}
