@@ -110,3 +110,5 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B118 | [A copy of a salvaged table made an old log trusted](bug-118-copy-of-a-salvage.md) | Fixed |
 | B121 | [A leader that restarted at once could need a whole copy](bug-121-snapshot-after-a-short-silence.md) | Fixed |
 | B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |
+| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Open |
+| B127 | [Large reads stall a node with one thread long after their clients have gone](bug-127-large-reads-on-one-thread.md) | Open |

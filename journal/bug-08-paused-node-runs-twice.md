@@ -51,9 +51,17 @@ The coordinator also measured staleness by the wall clock, so a clock that was s
 
 **Tests.** `ParticipantTest.aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused`, `CoordinatorTest.aClaimNamesTheGenerationThatItsOwnShardLastToldOf` and `aClockThatIsSetBackDoesNotMakeATransactionYounger` each fail
 without their part of the fix. The two older tests of staleness in `CoordinatorTest` now look for a dated prepare, and those in `InputAgeTest` and `ClientSocketTest` compare with elapsed time. They demand the same.
-The test of `Uptime` moved with it to `runtime`. The script that had shown the bug in two runs of three applied the transfer once in three of three. Only the door gives a `TXN` a limit, so no check of the checker sends a dated prepare.
+The test of `Uptime` moved with it to `runtime`. The script that had shown the bug in two runs of three applied the transfer once in three of three.
 
 **Cost.** Two new messages, and a few bytes for each `TXN`. Once a shard is older than 1.5 times the retention time, it refuses the first claims of each coordinator in each generation, which by default lasts 15 minutes.
 Those take a look at the id and a second attempt, so about three times as long. A `TXN` that has become stale by then gets `-TRYAGAIN`.
 
 **Rejected.** Dropping old frames in the network would miss the shard's own queues, and could starve a slow link. Using only stamps that the id's shard has seen would cost a logged write every few seconds for each coordinator and shard.
+
+**Review.** An independent review sent 62,576 transactions to four nodes with a retention time of 4 s, one of them with its clock 100 s ahead. It paused each node for 12 to 16 s, among cuts, kills and six splits, and sent copies
+of 137 that stalled to the other nodes. None was applied twice or by half, and none that only got `-TRYAGAIN` was applied. With a generation of 1.6 s and no faults, none was refused, and the slowest took 0.11 s.
+`conform` explains a recording with many generations, a split and a restart. The script applied the transfer once in both runs that reached their state. `recover` was only reasoned about.
+
+It found one flaw by reading. When the wall clock is set, `Uptime` compares its clocks, and a pause between those readings was taken off the elapsed time. They are now read again
+(`UptimeTest.aPauseCountsEvenIfItComesWhileTheClocksAreCompared`, which fails without that). It also added two checks that send dated prepares. `participant.refines-shard.held-up-copy` is violated if the shard ignores
+the generation. `coordinator.refines.stale-resend` lets a resend go stale at any step, through a split.

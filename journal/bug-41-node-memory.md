@@ -31,3 +31,6 @@ in two runs of two. A dump showed 1.1 GB of answers to reads on their way from t
 make hundreds. Now such a message counts against the leaders' pool until it is handled. In 80 s of the whole mix the heap held at most 1,150 MiB after a full collection, where it had held 1,941.
 `LargeMailTest` fails without the counting. It costs a `-TRYAGAIN` for large work while the pool is full of answers. We also tried to end a turn once it had 8 MiB of them. That made
 [B94](bug-94-abandoned-large-reads.md) far worse, and was taken out.
+
+A second review went round the counting of mail, with 400 readers and a heap of 512 MiB: by answers just under 16 KiB from 96 shards, and by large ones on a node with one thread. Neither ended the node, and a
+dump of the first showed no pile of answers. Both left it unable to answer for over 30 s. The first is [B126](bug-126-wide-reads-stall-a-node.md). The second is [B127](bug-127-large-reads-on-one-thread.md).

@@ -28,3 +28,8 @@ others dial, so few such networks could have worked, and no test or script has o
 **What it assumes.** That addresses are unique among those who share a secret. Two clusters on separate networks with the same addresses must not have the same secret. Whoever can read or alter traffic is not stopped, as before.
 
 **Rejected.** Signing every frame costs a hash of all traffic, and a relay could still read. Refusing a listener that is younger than the dial does not cover a node that has moved.
+
+**Review.** An independent review read both proofs for replay, reflection and relays in sequence, and found no way in. The script still finds none. Real nodes met, and took a `split`, at `localhost`, host names,
+`0.0.0.0`, `[::]`, `[::1]`, a link-local and a mapped address. A node that was full took three. The fixed interface holds: `AUTH operator TOKEN` alone still makes an operator.
+Loopback addresses are not unique, so by reading, someone with a process on two machines could pass on a verb's proof if the description has loopback or wildcard addresses, and both machines' clusters have one secret.
+That is a case of the assumption above.

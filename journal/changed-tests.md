@@ -269,3 +269,16 @@ These were read once more at the end. The changes to `RemovalChecks` and `Sites`
 | `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
 | `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
 | `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
+
+# The fixes of B8 and B84
+
+An independent review read these.
+
+| Change | Judgement |
+|---|---|
+| `FrontDoorTest` | As strict. Every request and assertion is kept, and two are new. It no longer shows that a first packet may come up to 100 ms after the connection, which it showed only by chance |
+| `DriftTest` | As strict. The assertion is the same, and more time is given only to a report that had too few runs or behaviours, so a wrong report is not tried until it passes |
+| `CoordinatorTest` | Stricter. It demands one dated prepare, and no plain one |
+| `InputAgeTest` | As strict, and no longer reads a real clock. The test of `Uptime` is now in `UptimeTest`, with the same assertions |
+| `ClientSocketTest`, `Doorstep` | As strict. They compare with elapsed time, as the coordinator now does |
+| `SheddingTest`, `DescriptorsTest` | They only follow new signatures |
