@@ -280,3 +280,13 @@ An independent review read these.
 | `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` is unchanged, and its old folders are now known to be copies | It still demands that all three hear of their removal and stop |
 | `RemovalChecks` gained `placement.removal.while-it-reports` | Only an addition. It demands the mark of the request that is held up, and `live-node-is-declared-lost` shows that it can fail |
 | `Sites` tells each host that its founding is confirmed | As strict: that is how every host behaved before the setting existed. The checks that use `Sites` do not cover an unconfirmed founding |
+
+# The fixes of B8 and B84
+
+
+| `FrontDoorTest` | As strict. Every request and assertion is kept, and two are new. It no longer shows that a first packet may come up to 100 ms after the connection, which it showed only by chance |
+| `DriftTest` | As strict. The assertion is the same, and more time is given only to a report that had too few runs or behaviours, so a wrong report is not tried until it passes |
+| `CoordinatorTest` | Stricter. It demands one dated prepare, and no plain one |
+| `InputAgeTest` | As strict, and no longer reads a real clock. The test of `Uptime` is now in `UptimeTest`, with the same assertions |
+| `ClientSocketTest`, `Doorstep` | As strict. They compare with elapsed time, as the coordinator now does |
+| `SheddingTest`, `DescriptorsTest` | They only follow new signatures |
