@@ -46,6 +46,11 @@ final class Aging {
     logsProgress = settings.upkeep().isPresent();
   }
 
+  /** A child reads its table again when the copy ends, and the row that it found may be gone. */
+  void dropProgress() {
+    timer.recover(0);
+  }
+
   /** The rows of a torn table may be of different generations. */
   void recover(Stored.AgingProgress progress) {
     if (progress.generation() == desk.keyspace.judge().generation()) {

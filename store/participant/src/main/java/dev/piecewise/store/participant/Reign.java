@@ -461,6 +461,7 @@ final class Reign {
   }
 
   private void recoverSummary(List<Disk.Row> rows, Context context) {
+    aging.ifPresent(Aging::dropProgress);
     for (Disk.Row row : rows) {
       switch (row.value()) {
         case Stored.Watermarks watermarks -> {

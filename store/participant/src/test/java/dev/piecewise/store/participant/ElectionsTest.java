@@ -73,6 +73,24 @@ class ElectionsTest {
     assertThat(table.leadKept).containsExactly(true, false);
   }
 
+  /** A child's leader may have read how far a generation had come from a copy that was dropped. */
+  @Test
+  void aChildDoesNotCountTheProgressOfAnEarlierCopy() {
+    Duration generation = KEPT.dividedBy(Settings.GENERATIONS_KEPT);
+    store.simulation.runFor(generation.multipliedBy(8).plusSeconds(1));
+    assertThat(table.rows).doesNotContainKey(RowKeys.AGING);
+    store.split(Slots.COUNT / 4);
+    SteadyTable child = store.tables.getLast();
+    child.rows.put(RowKeys.GENERATION, new Stored.Generation(1, 0));
+    child.rows.put(
+        RowKeys.AGING, new Stored.AgingProgress(1, generation.toMillis() - 1, Optional.empty()));
+    child.rows.put(RowKeys.INHERITANCE, new Stored.Inheritance(new Handover.Label(1, 1, 9, 0)));
+    store.simulation.runFor(generation.minusSeconds(2));
+
+    assertThat(store.simulation.marked("dropped an earlier copy")).isOne();
+    assertThat(child.rows.get(RowKeys.GENERATION)).isEqualTo(table.rows.get(RowKeys.GENERATION));
+  }
+
   private void claim(Bytes id) {
     store.run(new Part(Optional.of(new Part.Claim(id, OUTCOME)), List.of()));
   }
