@@ -257,6 +257,7 @@ final class Splitting {
       finish(context);
       return;
     }
+    changes.replaceAll(this::forChild);
     desk.outbox.put(RowKeys.BEQUEST, new Stored.Bequest(courier.label(), changes));
     courier.send(changes, true, context);
     // The child will tell its votes without asking who reads here.
@@ -284,11 +285,29 @@ final class Splitting {
 
   private void send(List<Disk.Change> changes, Context context) {
     if (!changes.isEmpty() && !childOwnsSlots) {
-      courier.send(changes, false, context);
+      courier.send(changes.stream().map(this::forChild).toList(), false, context);
       if (courier.label().parcel() >= LONG_COPY_PARCELS) {
         keepLead(true, context);
       }
     }
+  }
+
+  /**
+   * When a split is repeated, there may be attempts with a part on each side already. A shard has
+   * one vote on an attempt, so the child would take the parent's for the one that it has lost.
+   */
+  private Disk.Change forChild(Disk.Change change) {
+    List<Integer> parts =
+        switch (change) {
+          case Disk.Put(_, Stored.Cast vote) -> vote.slots();
+          case Disk.Put(_, Stored.Abridged vote) -> vote.slots();
+          case Disk.Put(_, Stored.Undecided held) -> held.slots();
+          default -> List.of();
+        };
+    var lower = new Span(desk.estate.heldSlots().first(), slots.first() - 1);
+    return parts.stream().anyMatch(slots::contains) && parts.stream().anyMatch(lower::contains)
+        ? new Disk.Delete(RowKeys.of(change))
+        : change;
   }
 
   /** The next leader would begin the copy anew, and the preferred one may fail again and again. */

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -141,18 +142,46 @@ class ReconciliationTest {
     assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
   }
 
+  @Test
+  void aSecondCopyForAnEmptyChildLeavesOutTheVotesOnTheParentsOwnParts() {
+    rollBack(0, splitAndOverwrite());
+    rollBack(1, Map.of());
+    prepareLowerPart();
+
+    reconcile();
+
+    assertThat(read(KEYS.getFirst())).isEqualTo(value(null));
+  }
+
+  /** The child is lost before it has acknowledged the last parcel, so the parent has its rows. */
+  @Test
+  void aCopyThatIsBegunAgainAfterTheHandOverLeavesThemOutToo() {
+    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("old"))));
+    store.split(UPPER.first());
+    while (store.simulation.marked("gave slots up") == 0) {
+      store.simulation.runFor(Duration.ofNanos(100_000));
+    }
+    store.simulation.cutLinks.add(Set.of(0, 1));
+    prepareLowerPart();
+    rollBack(1, Map.of());
+
+    store.simulation.cutLinks.clear();
+    var inspect = new Reconciliation.Inspect(1, 0, RECONCILER);
+    store.simulation.add((_, _) -> {}, RECONCILER, Reconciler.INTERFACES);
+    outside().send(Reconciliation.at(0, 0), inspect);
+    pass(2);
+
+    assertThat(store.simulation.marked("restarted a copy")).isOne();
+    assertThat(read(UPPER_KEY)).isEqualTo(value("old"));
+    assertThat(read(KEYS.getFirst())).isEqualTo(value(null));
+  }
+
   /** Its coordinator knows of a split that has been undone. */
   @Test
   void anAttemptWithTwoPartsOnOneShardIsRefused() {
     found(1, Map.of());
-    var attempt = new Attempt(1, 7, 0);
-    List<Integer> slots = List.of(add(0).slot(), add(2).slot());
 
-    outside()
-        .send(
-            Shard.at(0, 0),
-            new Shard.Prepare(attempt, new Age(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
-    pass(2);
+    prepareLowerPart();
 
     assertThat(read(KEYS.getFirst())).isEqualTo(value(null));
   }
@@ -233,6 +262,17 @@ class ReconciliationTest {
     var cell = new Stored.Data(Cell.ABSENT.holding(Bytes.of("new")));
     store.tables.get(1).rows.put(RowKeys.data(UPPER_KEY), cell);
     return before;
+  }
+
+  /** Of an attempt with a part in each half of the slots, only this one ever arrives. */
+  private void prepareLowerPart() {
+    var attempt = new Attempt(outside().clockMillis() / 1_000, 7, 0);
+    List<Integer> slots = List.of(add(0).slot(), add(2).slot());
+    outside()
+        .send(
+            Shard.at(0, 0),
+            new Shard.Prepare(attempt, new Age(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
+    pass(2);
   }
 
   private void split() {
