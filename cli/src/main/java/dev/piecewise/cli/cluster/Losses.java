@@ -77,8 +77,8 @@ final class Losses {
       var lines = new ArrayList<String>();
       lines.add(
           start
-              + "cannot know of lost writes that have left no vote or id on any surviving"
-              + " replica.");
+              + "cannot know of lost writes that have left no vote or id on any surviving replica,"
+              + " or of transactions whose keys a split has since put on different shards.");
       if (votesForgottenBefore != null) {
         lines.add(
             start

@@ -79,6 +79,7 @@ class LossesTest {
             new Unknown(2, 20, 29, "1970-01-01T00:01:00Z", false));
     assertThat(unknown.getLast().sentences().getLast())
         .contains("slots 20-29", "cannot know", "half applied");
+    assertThat(unknown.getFirst().sentences()).singleElement().asString().contains("a split");
   }
 
   /** Shard 2 went out first, and the other two went on deleting the votes that did not name it. */

@@ -461,7 +461,9 @@ class RecoverTest {
           insist(client, "SET", "{a}" + key, "x".repeat(1 << 17));
         }
         long copies = cluster.marks("began a copy", 0, 1, 2);
+        var end = Instant.now().plus(TestCluster.PATIENCE);
         while (cluster.marks("began a copy", 0, 1, 2) == copies) {
+          assertThat(Instant.now()).as("the copy begins").isBefore(end);
           operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "1", "12288");
         }
         List.of(0, 1, 2).forEach(cluster::kill);
