@@ -13,8 +13,8 @@ import java.util.List;
  *
  * <p>An old disk may still call a node absent to which its shard has moved since. So a node that
  * returns gets no replica until every node of the directory has stored its return, and the
- * directory stays on nodes that were never absent. The old disk waits for all of those but one, at
- * most one of them has forgotten, and so a third tells it of the return.
+ * directory stays on nodes that were never absent. The old disk waits for all of those that it
+ * knows. One may have joined since, and one may have forgotten, but the third tells of the return.
  */
 final class Absences {
   private Absences() {}
@@ -37,8 +37,7 @@ final class Absences {
     }
     List<Member> dead =
         holders.stream()
-            .filter(it -> it.presence() != Presence.ABSENT && roll.isDead(it.id()))
-            .filter(it -> !chart.hasReplicasOn(it.id()))
+            .filter(it -> roll.isDead(it.id()) && !chart.hasReplicasOn(it.id()))
             .toList();
     // One silent node stops nobody, and each absence leaves the directory one node fewer to use.
     if (dead.size() < 2) {
@@ -47,7 +46,8 @@ final class Absences {
     int steady =
         new Loads(chart, roll::isUp, settings.replicas()).forGroup(Group.DIRECTORY).free().size();
     for (Member member : dead) {
-      if (member.presence() != Presence.STEADY || steady >= 2 * settings.replicas()) {
+      boolean isSpared = member.presence() != Presence.STEADY || steady >= 2 * settings.replicas();
+      if (member.presence() != Presence.ABSENT && isSpared) {
         register.putPresence(member, Presence.ABSENT);
         context.mark("dead node taken for absent");
       }

@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Member.Presence;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -112,9 +113,13 @@ final class TopologySync {
     return !foundingConfirmed && 2 * nodes.stream().filter(done::contains).count() < nodes.size();
   }
 
-  /** Otherwise the directory's nodes speak for them: see {@link Absences}. */
-  private boolean needsTheAbsent(Chart chart) {
-    return mayBeForeign(chart) || isASoleMember(chart);
+  /** The directory's nodes speak for the absent, if no other is silent: see {@link Absences}. */
+  private boolean mayDoWithout(List<Integer> silent, Chart chart) {
+    return !mayBeForeign(chart)
+        && !isASoleMember(chart)
+        && silent.stream()
+            .map(chart::member)
+            .allMatch(node -> node.filter(it -> it.presence() == Presence.ABSENT).isPresent());
   }
 
   private boolean isASoleMember(Chart chart) {
@@ -123,11 +128,15 @@ final class TopologySync {
   }
 
   List<Integer> awaited(Chart chart) {
+    List<Integer> silent = silent(chart);
+    return mayDoWithout(silent, chart) ? List.of() : silent;
+  }
+
+  private List<Integer> silent(Chart chart) {
     return Stream.concat(
             chart.members().stream(), seed.members().stream().skip(chart.members().size()))
         .filter(node -> node.role() != Member.Role.COORDINATOR_ONLY || mayBeForeign(chart))
         .filter(node -> node.role() != Member.Role.REMOVED)
-        .filter(node -> node.presence() != Member.Presence.ABSENT || needsTheAbsent(chart))
         .map(Member::id)
         .filter(node -> !done.contains(node))
         .toList();

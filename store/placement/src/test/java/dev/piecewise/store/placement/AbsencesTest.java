@@ -4,22 +4,41 @@ import static dev.piecewise.store.placement.DrivenDirectory.REPAIR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.placement.Change;
+import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbsencesTest {
   private final DrivenDirectory directory = afterTwoDeathsAmong(8);
 
   @Test
   void aRestartDoesNotWaitForNodesThatDiedAndHoldNothing() {
-    assertThat(awaitedByNodeZero(directory)).containsExactly(1, 2, 5, 6, 7);
+    assertThat(restartEndsWithout(directory, 3, 4)).isTrue();
+  }
+
+  /** The third may be the only node of the directory that is known here and has a sound disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 6, 7})
+  void itThenWaitsForEveryOtherNode(int third) {
+    assertThat(restartEndsWithout(directory, 3, 4, third)).isFalse();
+  }
+
+  @Test
+  void soAThirdDeathIsAnAbsenceToo() {
+    var larger = afterTwoDeathsAmong(9);
+    larger.dead.add(8);
+    larger.pass(2 * REPAIR_SECONDS);
+    assertThat(restartEndsWithout(larger, 3, 4, 8)).isTrue();
   }
 
   @Test
   void theyAreAwaitedIfTheDirectoryCouldNotDoWithoutThem() {
-    assertThat(awaitedByNodeZero(afterTwoDeathsAmong(7))).contains(3, 4);
+    assertThat(restartEndsWithout(afterTwoDeathsAmong(7), 3, 4)).isFalse();
   }
 
   @Test
@@ -28,7 +47,7 @@ class AbsencesTest {
     directory.stuckAt.put(2, directory.chart().epoch());
     directory.dead.clear();
     directory.pass(5);
-    assertThat(awaitedByNodeZero(directory)).contains(3, 4);
+    assertThat(restartEndsWithout(directory, 3, 4)).isFalse();
     assertThat(directory.outcomeOf(directory.ask(move)))
         .isEqualTo(new Outcome.Refused(Outcome.Reason.NODE_DOWN, 3));
 
@@ -58,7 +77,13 @@ class AbsencesTest {
     return directory;
   }
 
-  private static List<Integer> awaitedByNodeZero(DrivenDirectory directory) {
-    return new TopologySync(directory.chart(), 0, 0, true).awaited(directory.chart());
+  private static boolean restartEndsWithout(DrivenDirectory directory, Integer... silent) {
+    Chart chart = directory.chart();
+    var sync = new TopologySync(chart, 0, 0, true);
+    chart.members().stream()
+        .map(Member::id)
+        .filter(node -> !List.of(silent).contains(node))
+        .forEach(sync::stopWaitingFor);
+    return sync.isComplete(chart);
   }
 }
