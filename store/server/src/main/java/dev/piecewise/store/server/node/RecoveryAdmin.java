@@ -18,6 +18,7 @@ import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.table.TableReplica;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -145,7 +146,7 @@ record RecoveryAdmin(Node node, Chart founding) {
         host.informed(),
         nodesWith(Member.Role.REMOVED, chart).stream().filter(node::isExcluded).toList(),
         node.heard(),
-        nodesWith(Member.Role.HOLDER, chart),
+        holdersIn(chart),
         chart.groups().stream()
             .filter(group -> needsLeader(group, chart))
             .map(
@@ -188,6 +189,15 @@ record RecoveryAdmin(Node node, Chart founding) {
     return group.task().orElse(null) instanceof Group.Receiving(int parent, int at)
         ? slotsOf(chart.group(parent).orElseThrow(), chart).from(at)
         : group.share().map(Group.Share::slots).orElse(null);
+  }
+
+  /** Those that were never absent come first, since a new directory goes to the first. */
+  static List<Integer> holdersIn(Chart chart) {
+    return chart.members().stream()
+        .filter(it -> it.role() == Member.Role.HOLDER)
+        .sorted(Comparator.comparing(it -> it.presence() != Member.Presence.STEADY))
+        .map(Member::id)
+        .toList();
   }
 
   private static List<Integer> nodesWith(Member.Role role, Chart chart) {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param synced whether that topology is no older than its start
  * @param removed the nodes that have left the cluster, and that its transport already excludes
  * @param heard the nodes that have lately spoken to this one
- * @param holders the nodes that may be given replicas
+ * @param holders the nodes that may be given replicas, the best for the directory first
  * @param groups those that must have a leader, the directory first
  * @param splits those in which the parent has been told to hand its slots over
  */
