@@ -37,6 +37,8 @@ final class Planner {
     this.tasks = tasks;
     this.settings = settings;
     keepCalm();
+    // Otherwise each election would keep a node that has just joined waiting for its share.
+    register.granted().forEach(this::heed);
   }
 
   void tick() {

@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -158,6 +159,14 @@ final class Register {
   /** The requests that have not ended. */
   List<Receipt> open() {
     return receipts.values().stream().filter(receipt -> receipt.outcome().isEmpty()).toList();
+  }
+
+  /** The changes that are remembered and were not refused, oldest first. */
+  List<Change> granted() {
+    return receipts.values().stream()
+        .filter(receipt -> !(receipt.outcome().orElse(null) instanceof Outcome.Refused))
+        .map(Receipt::change)
+        .toList();
   }
 
   void end(Receipt open, Outcome outcome) {

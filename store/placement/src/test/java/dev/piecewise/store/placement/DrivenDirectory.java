@@ -45,17 +45,27 @@ final class DrivenDirectory {
   private final Queue<Sent> sent = new ArrayDeque<>();
   private final Map<Long, Outcome> outcomes = new HashMap<>();
   private final Context context = context();
+  private final PlacementSettings settings;
   private final Register register;
-  private final Reign reign;
+  private Reign reign;
   private long requests;
 
   /** The directory is on nodes 0, 1 and 2. Nothing is balanced. */
   DrivenDirectory(int nodes, List<List<Integer>> shards) {
-    var settings = PlacementSettings.production(REPAIR_SECONDS, Optional.empty());
+    this(nodes, shards, Optional.empty());
+  }
+
+  DrivenDirectory(int nodes, List<List<Integer>> shards, Optional<Integer> balanceAfterSeconds) {
+    settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
     Chart founding = Sites.of(nodes, List.of(0, 1, 2), shards).founding();
     register = new Register(1, founding, List.of(), settings);
     reign = new Reign(register, settings);
     pass(1);
+  }
+
+  /** A new leader knows only what is in the table. */
+  void elect() {
+    reign = new Reign(register, settings);
   }
 
   Chart chart() {
