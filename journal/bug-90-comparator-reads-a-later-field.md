@@ -21,3 +21,6 @@ A linked set or map that can no longer find one of its keys is refused, as a sor
 
 - Only the first key of a linked set was tested for being plain, so sorted sets that followed it were added while still empty, and counted as one. Now every key is tested.
 - A record was constructed before a sorted collection that an earlier field holds too. A record that refers to any earlier object now has all earlier collections filled first.
+
+A second review found that the rounds filled a hash set or map whose keys hold sets in the same order for both of the checker's runs, so a handler that depended on that order was `exhausted`.
+Those are now filled at once, since their keys are values. `HashOrderTest.itsOrderShowsIfItsElementsAreSets` failed before.

@@ -27,15 +27,10 @@ final class Thawer {
    * a graph that is not complete. {@link Frozen#of} refuses one that never comes right.
    */
   private record Filling(Object container, List<Object> parts) {
-    @SuppressWarnings("unchecked")
     void attempt() {
       keys().clear();
       try {
-        if (container instanceof Map<?, ?>) {
-          Values.fill((Map<Object, Object>) container, parts, false);
-        } else {
-          ((Collection<Object>) container).addAll(parts);
-        }
+        fill(container, parts);
       } catch (RuntimeException | AssertionError _) {
         keys().clear();
       }
@@ -155,11 +150,11 @@ final class Thawer {
       case CLONEABLE -> {}
       default -> {
         List<Object> parts = next(open.parts());
-        if (asksOtherObjects(object, parts)) {
+        if (kind != Kind.HASH_SET && kind != Kind.HASH_MAP && asksOtherObjects(object, parts)) {
           delicate.add(new Filling(object, parts));
           postponed.add(delicate.getLast());
         } else {
-          fill(kind, object, parts);
+          fill(object, parts);
         }
       }
     }
@@ -186,12 +181,11 @@ final class Thawer {
   }
 
   @SuppressWarnings("unchecked")
-  private void fill(Kind kind, Object container, List<Object> parts) {
+  private static void fill(Object container, List<Object> parts) {
     if (container instanceof Map<?, ?>) {
-      Values.fill((Map<Object, Object>) container, parts, backwards && kind == Kind.HASH_MAP);
+      Values.fill((Map<Object, Object>) container, parts, false);
     } else {
-      ((Collection<Object>) container)
-          .addAll(backwards && kind == Kind.HASH_SET ? parts.reversed() : parts);
+      ((Collection<Object>) container).addAll(parts);
     }
   }
 
@@ -208,10 +202,10 @@ final class Thawer {
       case DEQUE -> new ArrayDeque<>();
       case LINKED_LIST -> new LinkedList<>();
       case HEAP -> new PriorityQueue<>((Comparator<Object>) next());
-      case HASH_SET -> new Unordered.MutableSet();
+      case HASH_SET -> backwards ? new Unordered.BackwardSet() : new Unordered.MutableSet();
       case LINKED_SET -> new LinkedHashSet<>();
       case TREE_SET -> new TreeSet<>((Comparator<Object>) next());
-      case HASH_MAP -> new Unordered.MutableMap();
+      case HASH_MAP -> backwards ? new Unordered.BackwardMap() : new Unordered.MutableMap();
       case LINKED_MAP -> new LinkedHashMap<>();
       case TREE_MAP -> new TreeMap<>((Comparator<Object>) next());
       case ENUM_MAP -> ((EnumMap<?, ?>) next()).clone();

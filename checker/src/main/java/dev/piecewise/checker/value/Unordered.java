@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,9 +33,57 @@ final class Unordered {
     return size > 1 && shape.type.getNestHost() != Unordered.class;
   }
 
-  static final class MutableSet extends LinkedHashSet<Object> {}
+  static class MutableSet extends LinkedHashSet<Object> {}
 
-  static final class MutableMap extends LinkedHashMap<Object, Object> {}
+  static class MutableMap extends LinkedHashMap<Object, Object> {}
+
+  /**
+   * It iterates from the last to the first, so that what a handler adds is in another order too.
+   */
+  static final class BackwardSet extends MutableSet {
+    @Override
+    public Iterator<Object> iterator() {
+      return reversed().iterator();
+    }
+
+    @Override
+    public Object[] toArray() {
+      return reversed().toArray();
+    }
+
+    @Override
+    public <T> T[] toArray(T[] array) {
+      return reversed().toArray(array);
+    }
+  }
+
+  /** The same for a map. */
+  static final class BackwardMap extends MutableMap {
+    @Override
+    public Set<Object> keySet() {
+      return sequencedKeySet().reversed();
+    }
+
+    @Override
+    public Collection<Object> values() {
+      return sequencedValues().reversed();
+    }
+
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return sequencedEntrySet().reversed();
+    }
+
+    @Override
+    public void forEach(BiConsumer<? super Object, ? super Object> action) {
+      entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
+    }
+
+    @Override
+    public void replaceAll(BiFunction<? super Object, ? super Object, ?> change) {
+      entrySet().forEach(entry -> entry.setValue(change.apply(entry.getKey(), entry.getValue())));
+    }
+  }
 
   /** As strict as {@code Set.of}: it refuses null, and mutators that would change nothing. */
   static final class FixedSet extends AbstractSet<Object> {
