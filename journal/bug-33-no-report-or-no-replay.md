@@ -36,3 +36,7 @@ The likely cause is that the futures and the watchdog of `Crew` needed memory th
 One of those three also replayed the trace of a run that did not repeat, and there is no such trace now.
 
 **Cost.** A missed goal no longer stops the other checks of a timed run, and its exit code is 3 and not 1. A factory that takes over 10 s is a hang. Each step of a library allocates one more small object.
+
+**Review.** An independent review reran the script, which passes, and read `Crew` for races and hangs. It found none, but `together` had come to lose a checked exception that was thrown undeclared in another thread,
+as code in other languages may. The search would have gone on without that thread's states. It now catches every `Throwable`, and `CrewTest` failed before.
+A missed goal fails `CheckTests.assertPasses`, is not counted as held, and is not remembered.

@@ -140,7 +140,7 @@ public final class Crew implements AutoCloseable {
             if (team.begin()) {
               task.accept(index);
             }
-          } catch (RuntimeException | Error e) {
+          } catch (Throwable e) {
             team.fail(e);
             stopped = true;
           } finally {
