@@ -109,4 +109,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B94 | [Shards went on reading large values for clients that had gone](bug-94-abandoned-large-reads.md) | Fixed |
 | B118 | [A copy of a salvaged table made an old log trusted](bug-118-copy-of-a-salvage.md) | Fixed |
 | B121 | [A leader that restarted at once could need a whole copy](bug-121-snapshot-after-a-short-silence.md) | Fixed |
-| B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |
+| B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

@@ -1,10 +1,12 @@
-# B103: a trace cannot name the second of two equal messages that behave differently
+# B103: a trace could not name the second of two equal messages that behave differently
 
-This bug is open. It was found by testing the fix of [B13](bug-13-copies-that-behave-differently.md).
+**How it showed.** Two equal messages were in flight to one machine at once. One held a list from a stream, and the other a `List.of`, which throws on `contains(null)`. The check was rightly `violated`, but
+its trace delivered the older message, so the violation did not recur. It was found by testing the fix of [B13](bug-13-copies-that-behave-differently.md).
 
-**How it shows.** Two equal messages are in flight to one machine at once. One holds a list from a stream, and the other a `List.of`, which throws on `contains(null)`. The check is rightly `violated`, but
-its trace delivers the older message, so the violation may not recur. A deep search did that before the fix of B13 too, and an exhaustive one passed. `known-issues/run B103` shows it.
+**Cause.** A trace numbered the inputs that print alike, but only those that are not equal. `InFlight` also found a message by equality, and on a sticky network it dropped the second one.
 
-**Cause.** A trace numbers the inputs that print alike, but only those that are not equal. `InFlight` also finds a message by equality.
+**Fix.** All three now also ask whether the messages' collections are equally strict. If no message is exactly alike, an equal one still does, since a diagnosis compares a model's messages with a real piece's.
 
-**What to try.** Use `Values.areEquallyStrict` in `Trace.Entry.nameOf` and in `InFlight.find`. That was not tried. It must not go into `Envelope.equals`, since a diagnosis compares a model's messages with a real piece's.
+**Tests.** `EqualListsTest.aTraceTellsThemApartWhenBothAreInFlight` and `aStickyNetworkKeepsBoth`. Both failed before.
+
+**Cost.** None that we saw. Names change only where both messages are in flight.

@@ -20,3 +20,5 @@ that were compared, none gained a state. A trace does not yet tell two such mess
 
 **Review.** An independent review reran the script, which passes. It found two other copies that behave differently: [B90](bug-90-comparator-reads-a-later-field.md)
 and [B91](bug-91-keys-that-change-in-place.md).
+
+A second review reran the script and read the fix for equal lists. It found that a sticky network dropped the second of two equal messages in a run on plain objects, and fixed that with [B103](bug-103-equal-messages-in-a-trace.md).

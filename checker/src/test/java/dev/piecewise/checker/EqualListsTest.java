@@ -75,6 +75,31 @@ class EqualListsTest {
     assertThrowsOnNull(check.of(check.subject().watchedBy("asker", Asker::new)));
   }
 
+  static final class AsksOnce extends Idle {
+    boolean asked;
+    boolean hasGap;
+
+    @Override
+    public void receive(Object message, Context context) {
+      hasGap = !asked && ((List<?>) message).contains(null);
+      asked = true;
+    }
+  }
+
+  @Test
+  void aTraceTellsThemApartWhenBothAreInFlight() {
+    assertThrowsOnNull(bothInFlight());
+  }
+
+  @Test
+  void aStickyNetworkKeepsBoth() {
+    assertThrowsOnNull(bothInFlight().faults(Faults.sticky()));
+  }
+
+  private static Check bothInFlight() {
+    return between(() -> new Greeter(Stream.of(1).toList(), List.of(1)), AsksOnce::new);
+  }
+
   private static void assertThrowsOnNull(Check check) {
     assertThat(violationOf(check).headline()).contains("NullPointerException");
   }

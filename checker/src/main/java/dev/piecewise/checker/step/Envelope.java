@@ -2,6 +2,7 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Ref;
+import java.util.List;
 
 /**
  * A message on its way.
@@ -11,6 +12,11 @@ import dev.piecewise.machine.Ref;
 public record Envelope(Ref<?> to, Object message, Ref<?> localSender) {
   public boolean isRemote() {
     return localSender == null;
+  }
+
+  /** Equal messages still differ if one holds {@code List.of} and one a list from a stream. */
+  public boolean isExactly(Envelope other) {
+    return equals(other) && Values.areEquallyStrict(List.of(this), List.of(other));
   }
 
   /** Whether both wait in the same local queue. */

@@ -4,6 +4,7 @@ import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
+import java.util.List;
 import java.util.Locale;
 
 /** What a step begins with. Each prints as it appears in a trace. */
@@ -37,6 +38,11 @@ public sealed interface Input {
   /** The machine whose own step this is, or null if it is the network's or a node's. */
   default Ref<?> machine() {
     return null;
+  }
+
+  /** Equality that also tells apart messages whose collections are not equally strict. */
+  default boolean isExactly(Input other) {
+    return equals(other) && Values.areEquallyStrict(List.of(this), List.of(other));
   }
 
   /** The class of a message or reminder, or the first word of a spontaneous step. */

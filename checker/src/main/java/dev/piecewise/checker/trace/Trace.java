@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A run as text. Steps are named by their events, not by positions or seeds, so a trace means the
@@ -60,13 +61,20 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     /** What to call an input, given all that were possible. Different ones may print alike. */
     public static String nameOf(Input input, List<Input> possible) {
       String text = oneLine(input);
+      var namesakes = new ArrayList<Input>();
+      for (Input each : possible) {
+        if (each.getClass() == input.getClass()
+            && mayBeCalled(each, text)
+            && namesakes.stream().noneMatch(each::isExactly)
+            && oneLine(each).equals(text)) {
+          namesakes.add(each);
+        }
+      }
       int rank =
-          possible.stream()
-              .filter(each -> each.getClass() == input.getClass() && mayBeCalled(each, text))
-              .distinct()
-              .filter(each -> oneLine(each).equals(text))
-              .toList()
-              .indexOf(input);
+          IntStream.range(0, namesakes.size())
+              .filter(at -> namesakes.get(at).isExactly(input))
+              .findFirst()
+              .orElse(namesakes.indexOf(input));
       return rank > 0 ? text + " (namesake " + rank + ")" : text;
     }
 

@@ -55,7 +55,7 @@ final class InFlight {
     message.sentAt = step;
     if (!envelope.isRemote()) {
       message.queuedBehind = firstOnLink(message) != null;
-    } else if (sticky && find(envelope) != null) {
+    } else if (sticky && all.stream().anyMatch(other -> other.envelope().isExactly(envelope))) {
       return;
     } else {
       mostRemote = Math.max(mostRemote, ++remoteCount);
@@ -63,7 +63,7 @@ final class InFlight {
     all.add(message);
   }
 
-  /** An equal message, or null. */
+  /** An equal message, or null. One that is exactly alike is preferred, if it is not queued. */
   @SuppressWarnings("ReferenceEquality") // Schedulers pass the very object, and equality is slow.
   Ready find(Envelope envelope) {
     for (Ready message : all) {
@@ -72,8 +72,9 @@ final class InFlight {
       }
     }
     return all.stream()
-        .filter(message -> message.envelope().equals(envelope))
+        .filter(message -> !message.queuedBehind && message.envelope().isExactly(envelope))
         .findFirst()
+        .or(() -> all.stream().filter(message -> message.envelope().equals(envelope)).findFirst())
         .orElse(null);
   }
 
