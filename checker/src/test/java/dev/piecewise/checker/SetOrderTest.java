@@ -1,6 +1,7 @@
 package dev.piecewise.checker;
 
 import static dev.piecewise.checker.Fixtures.ALICE;
+import static dev.piecewise.checker.Fixtures.BOB;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static dev.piecewise.checker.Fixtures.violationOf;
@@ -10,6 +11,8 @@ import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.TestFactory;
 
 /** The order of {@code Set.of} differs between JVMs, so no verdict may rest on it. */
@@ -171,6 +175,79 @@ class SetOrderTest {
     }
   }
 
+  enum Name {
+    ANN,
+    BOB
+  }
+
+  static final class InALocalHashSet extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new HashSet<>(List.of(Name.values())).iterator().next();
+    }
+  }
+
+  static final class InALocalHashMap extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<Name, Integer> all = new HashMap<>();
+      all.put(Name.ANN, 1);
+      all.put(Name.BOB, 2);
+      all.forEach((name, _) -> seen = name);
+    }
+  }
+
+  static final class InGroups extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen =
+          List.copyOf(Stream.of(Name.values()).collect(Collectors.groupingBy(it -> it)).keySet());
+    }
+  }
+
+  static final class InAnInitializer extends Looker {
+    static final List<String> LISTED = List.copyOf(Set.of("ann", "bob"));
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = LISTED.getFirst();
+    }
+  }
+
+  static final class Watcher implements Monitor {
+    Object seen;
+
+    @Override
+    public void observe(Event event) {
+      seen = both().iterator().next();
+    }
+  }
+
+  static final class Predicates {
+    static Check with(Check check) {
+      return check.invariant("one of them is first", _ -> both().iterator().next() > 0);
+    }
+  }
+
+  static final class Factories {
+    static Piece bob() {
+      return Piece.real("bob")
+          .bind(_ -> new Greeter(List.copyOf(both()).subList(0, 0).toArray()), BOB)
+          .start(BOB.at(1));
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> soIsTheCodeAroundAMachine() {
+    Check check = between(() -> new Greeter("look"), Idle::new);
+    return DynamicTest.stream(
+        Stream.of(
+            Named.of("monitor", check.of(check.subject().watchedBy("watcher", Watcher::new))),
+            Named.of("predicate", Predicates.with(check)),
+            Named.of("factory", check.of(Factories.bob()))),
+        each -> assertThat(violationOf(each, OPTIONS).promise()).contains("can see the order of"));
+  }
+
   @TestFactory
   Stream<DynamicTest> aMachineThatCanSeeTheOrderIsRefused() {
     return forEach(
@@ -188,7 +265,11 @@ class SetOrderTest {
             BehindAnInterface::new,
             InAStaticRecord::new,
             InAStaticList::new,
-            InAnEnum::new),
+            InAnEnum::new,
+            InALocalHashSet::new,
+            InALocalHashMap::new,
+            InGroups::new,
+            InAnInitializer::new),
         check ->
             assertThat(violationOf(check, OPTIONS).promise()).contains("can see the order of"));
   }
@@ -236,10 +317,46 @@ class SetOrderTest {
     }
   }
 
+  static final class FillsAndAsks extends Looker {
+    static final Map<String, Integer> RANKS = new HashMap<>();
+
+    static {
+      RANKS.put("ann", 1);
+      RANKS.put("bob", 2);
+    }
+
+    final Map<Integer, Set<Name>> byRank = new HashMap<>();
+
+    @Override
+    public void receive(Object message, Context context) {
+      var names = new HashSet<Name>();
+      names.add(Name.ANN);
+      names.addAll(List.of(Name.values()));
+      byRank.put(0, names);
+      byRank.computeIfAbsent(RANKS.get("ann"), _ -> new HashSet<>()).add(Name.BOB);
+      seen = List.of(names.remove(Name.BOB), names.stream().sorted().toList());
+    }
+  }
+
+  static final class HashesStrings extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var all = new HashSet<>(List.of("ann", "bob"));
+      seen = all.iterator().next();
+    }
+  }
+
   @TestFactory
   Stream<DynamicTest> aMachineThatCannotPasses() {
     return forEach(
-        List.of(Asks::new, Sorts::new, Sends::new, Keeps::new, ReusesAVariable::new),
+        List.of(
+            Asks::new,
+            Sorts::new,
+            Sends::new,
+            Keeps::new,
+            ReusesAVariable::new,
+            FillsAndAsks::new,
+            HashesStrings::new),
         check -> assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED));
   }
 

@@ -1,16 +1,23 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.machine.Machine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +34,8 @@ import java.util.stream.Stream;
 /**
  * Reads a machine's bytecode for clocks, randomness and threads. Running a handler twice cannot be
  * trusted to show them: two readings of a clock are usually equal. Nor does it show the order of a
- * set that is constant or new, which changes only from one JVM to the next.
+ * set that is constant or new, which changes only from one JVM to the next. For that it also reads
+ * the static initializers that the code relies on, and monitors, predicates and factories.
  */
 final class Impurity {
   private static final Pattern FORBIDDEN =
@@ -46,7 +55,20 @@ final class Impurity {
       new ClassValue<>() {
         @Override
         protected Optional<String> computeValue(Class<?> type) {
-          return Optional.ofNullable(new Impurity(type).search());
+          return type.isHidden()
+              ? LAMBDAS
+                  .get(type.getNestHost())
+                  .computeIfAbsent(hostOf(type) + shapeOf(type), _ -> findingOf(type))
+              : findingOf(type);
+        }
+      };
+
+  /** Lambdas that cannot be told apart share one finding. */
+  private static final ClassValue<Map<String, Optional<String>>> LAMBDAS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Optional<String>> computeValue(Class<?> nest) {
+          return new ConcurrentHashMap<>();
         }
       };
 
@@ -65,11 +87,49 @@ final class Impurity {
 
   private Impurity(Class<?> machine) {
     this.machine = machine;
+    if (machine.isHidden()) {
+      bodiesOf(machine).forEach(waiting::add);
+      return;
+    }
     for (Class<?> each = machine; each != null; each = each.getSuperclass()) {
       callsInto(each.getName().replace('.', '/')).forEach(waiting::add);
     }
   }
 
+  /**
+   * A lambda does not tell which method is its body. So these are the bodies of all the predicates
+   * or factories that its class makes with the same interface and the same captured types.
+   */
+  private Stream<Call> bodiesOf(Class<?> lambda) {
+    String shape = shapeOf(lambda);
+    return methodsOf(hostOf(lambda).replace('.', '/'))
+        .flatMap(method -> method.code().stream().flatMap(CodeModel::elementStream))
+        .filter(
+            element ->
+                element instanceof InvokeDynamicInstruction site
+                    && site.type().equalsString(shape)
+                    && site.bootstrapArgs().size() > 2
+                    && site.bootstrapArgs().get(2) instanceof MethodTypeDesc type
+                    && type.descriptorString().matches("\\(Ldev/piecewise/\\w+/(View|Ref);\\).*"))
+        .flatMap(Impurity::callsOf);
+  }
+
+  private static Optional<String> findingOf(Class<?> type) {
+    return Optional.ofNullable(new Impurity(type).search());
+  }
+
+  private static String shapeOf(Class<?> lambda) {
+    return MethodType.methodType(
+            lambda.getInterfaces()[0],
+            Stream.of(lambda.getDeclaredFields()).<Class<?>>map(Field::getType).toList())
+        .descriptorString();
+  }
+
+  private static String hostOf(Class<?> lambda) {
+    return lambda.getName().replaceFirst("\\$\\$Lambda.*", "");
+  }
+
+  /** Takes the class of a machine, monitor, predicate or factory. */
   static void requireNone(Class<?> machine, String piece) {
     FINDINGS
         .get(machine)
@@ -77,7 +137,9 @@ final class Impurity {
             finding -> {
               throw new Found(
                   Kind.NONDETERMINISM,
-                  machine.getSimpleName() + " is not deterministic: " + finding,
+                  (machine.isHidden() ? "a lambda in " + hostOf(machine) : machine.getSimpleName())
+                      + " is not deterministic: "
+                      + finding,
                   piece,
                   "Take clocks, choices and timers from the Context. Where order can show, use"
                       + " a list, a TreeSet or a TreeMap.");
@@ -85,6 +147,20 @@ final class Impurity {
   }
 
   private String search() {
+    String forbidden = follow(Machine.class.isAssignableFrom(machine));
+    if (forbidden != null) {
+      return forbidden;
+    }
+    while (addInitializers()) {
+      follow(false);
+    }
+    return new UnorderedFlow(machine, List.copyOf(reached)).search();
+  }
+
+  /**
+   * Reads all that the waiting calls reach. If it is strict, it returns the first forbidden call.
+   */
+  private String follow(boolean strict) {
     while (!waiting.isEmpty() || addImplementations()) {
       Call caller = waiting.remove();
       List<MethodModel> found = methodsFor(caller);
@@ -94,14 +170,29 @@ final class Impurity {
               .flatMap(method -> method.code().orElseThrow().elementStream())
               .flatMap(Impurity::callsOf)
               .toList()) {
-        if (FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
+        if (strict
+            && FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
           return caller + " calls " + callee;
         } else if (seen.add(callee)) {
           waiting.add(callee);
         }
       }
     }
-    return new UnorderedFlow(machine, List.copyOf(reached)).search();
+    return null;
+  }
+
+  /** A constant that is in order may have got that order from a set. */
+  private boolean addInitializers() {
+    reached.stream()
+        .flatMap(method -> method.code().orElseThrow().elementStream())
+        .flatMap(
+            element ->
+                element instanceof FieldInstruction field && field.opcode() == Opcode.GETSTATIC
+                    ? Stream.of(new Call(field.owner().asInternalName(), "<clinit>", "()V"))
+                    : null)
+        .filter(seen::add)
+        .forEach(waiting::add);
+    return !waiting.isEmpty();
   }
 
   /** A call may also reach a method of that name in any class that the code constructs. */

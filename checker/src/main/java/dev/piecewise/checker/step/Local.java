@@ -84,6 +84,7 @@ public final class Local {
       callback.unwatched(
           () -> {
             requireUnshared(machine, another, wiring.nameOf(home.part()));
+            Impurity.requireNone(home.binding().factory().getClass(), wiring.nameOf(home.part()));
             return null;
           });
       home.vetted = true;

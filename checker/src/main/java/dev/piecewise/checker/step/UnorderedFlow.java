@@ -1,6 +1,7 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Machine;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
@@ -17,6 +18,7 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LocalVariableType;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +64,34 @@ final class UnorderedFlow {
               "java/util/Map\\.of\\(" + ANY + ANY + "L.*",
               "java/util/(Set|Map)\\.(copyOf|ofEntries)\\(.*",
               "java/util/stream/Collectors\\.toUnmodifiable(Set|Map)\\(.*"));
+
+  /** These have one order in every JVM unless their keys hash by identity, as enums do. */
+  private static final Pattern HASHES =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/util/(Identity)?Hash(Set|Map)\\.(<init>|newHash\\w+)\\(.*",
+              "java/util/stream/Collectors\\.(toSet|toMap|groupingBy)\\((?!.*/Supplier;).*"));
+
+  private static final Pattern STEADY_KEYS =
+      Pattern.compile(
+          "Ljava/util/(Hash)?(Set|Map)<Ljava/lang/(String|Character|Boolean|Byte|Short|Integer|Long);.*");
+
+  /** A stream that comes out of each is in the order of the one that went in. */
+  private static final Pattern STREAMS_ON =
+      Pattern.compile("java/util/stream/\\w+\\.(filter|(flatM|m)ap\\w*|boxed|distinct)\\(.*");
+
+  /** Each shows the order of a hash set or map, or of a stream of one. */
+  private static final Pattern ITERATES =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/.*\\.((spl)?iterator|forEach\\w*|toArray|toString|replaceAll)\\(.*",
+              "java/lang/String\\w*\\.(valueOf|join|append)\\(.*",
+              "java/util/(\\w*(List|Deque|Queue)|Linked\\w+)\\.(<init>|copyOf|addAll|putAll)\\(.*",
+              "java/util/stream/\\w+\\.(toList|collect|reduce|find\\w+|limit|skip|\\w+While)\\(.*"));
+
+  private static final Pattern FILLS = Pattern.compile("java/util/\\w+\\.(add|put)(All)?\\(.*");
 
   /** The result of each is as unordered as what it was given. */
   private static final Pattern PASSES_ON =
@@ -94,10 +125,25 @@ final class UnorderedFlow {
    * A value whose order is up to the JVM. Any other value is null.
    *
    * @param nested whether what it holds may be such a value too
+   * @param hashed whether it is a new {@code HashSet} or {@code HashMap}. Those are common and
+   *     mostly harmless, so one is followed only until it is stored, and exposed only by what
+   *     iterates
    */
-  private record Mark(String origin, boolean nested) {
+  private record Mark(String origin, boolean nested, boolean hashed) {
+    Mark(String origin, boolean nested) {
+      this(origin, nested, false);
+    }
+
     static Mark either(Mark one, Mark other) {
-      return one == null || (other != null && other.nested && !one.nested) ? other : one;
+      return one == null || (other != null && other.weight() > one.weight()) ? other : one;
+    }
+
+    static Mark stored(Mark mark) {
+      return mark == null || mark.hashed ? null : mark;
+    }
+
+    private int weight() {
+      return hashed ? 0 : nested ? 2 : 1;
     }
   }
 
@@ -156,7 +202,17 @@ final class UnorderedFlow {
         body.stream()
             .flatMap(each -> each instanceof ExceptionCatch it ? Stream.of(it.handler()) : null)
             .toList();
+    Map<Label, List<LocalVariableType>> steady =
+        body.stream()
+            .flatMap(each -> each instanceof LocalVariableType it ? Stream.of(it) : null)
+            .filter(it -> STEADY_KEYS.matcher(it.signature().stringValue()).matches())
+            .collect(Collectors.groupingBy(LocalVariableType::startScope));
     for (CodeElement element : body) {
+      if (element instanceof LabelTarget target) {
+        steady
+            .getOrDefault(target.label(), List.of())
+            .forEach(it -> variables.put(it.slot(), Mark.stored(variables.get(it.slot()))));
+      }
       handlers.forEach(this::carryVariablesTo);
       step(method, element);
     }
@@ -171,7 +227,7 @@ final class UnorderedFlow {
       case NewObjectInstruction _ -> stack.add(null);
       case NewMultiArrayInstruction array -> pop(array.dimensions() - 1);
       case ArrayLoadInstruction load -> push(load.typeKind(), pop(2));
-      case ArrayStoreInstruction store -> expose(pop(2 + store.typeKind().slotSize()));
+      case ArrayStoreInstruction store -> expose(Mark.stored(pop(2 + store.typeKind().slotSize())));
       case ConvertInstruction convert -> {
         pop(convert.fromType().slotSize());
         push(convert.toType(), null);
@@ -220,7 +276,8 @@ final class UnorderedFlow {
     String name = opcode.name();
     int count = name.startsWith("2", 3) ? 2 : 1;
     List<Mark> top = take(count);
-    List<Mark> beneath = take(name.endsWith("X2") ? 2 : name.matches(".*X1|SWAP") ? 1 : 0);
+    List<Mark> beneath =
+        take(name.endsWith("X2") ? 2 : name.endsWith("X1") || opcode == Opcode.SWAP ? 1 : 0);
     if (!name.startsWith("POP")) {
       stack.addAll(top);
       stack.addAll(beneath);
@@ -235,10 +292,10 @@ final class UnorderedFlow {
     String early = isConstructor(method) ? "new " + signature : signature;
     switch (field.opcode()) {
       case PUTFIELD -> {
-        mark(isOfMachine(method) ? early : signature, pop(kind.slotSize()));
+        mark(isOfMachine(method) ? early : signature, Mark.stored(pop(kind.slotSize())));
         pop(1);
       }
-      case PUTSTATIC -> mark(signature, pop(kind.slotSize()));
+      case PUTSTATIC -> mark(signature, Mark.stored(pop(kind.slotSize())));
       case GETFIELD -> {
         pop(1);
         push(kind, Mark.either(marks.get(signature), marks.get(early)));
@@ -284,7 +341,7 @@ final class UnorderedFlow {
     if (linker.equals("LambdaMetafactory")) {
       var body = (DirectMethodHandleDesc) call.bootstrapArgs().get(1);
       String owner = body.owner().descriptorString().replaceAll("^L|;$", "");
-      expose(call(caller, owner, body.methodName() + body.lookupDescriptor(), given));
+      expose(Mark.stored(call(caller, owner, body.methodName() + body.lookupDescriptor(), given)));
     } else if (!linker.equals("SwitchBootstraps")) {
       given.forEach(this::expose);
     }
@@ -294,9 +351,12 @@ final class UnorderedFlow {
   private Mark call(MethodModel caller, String owner, String signature, List<Mark> given) {
     String callee = owner + "." + signature;
     Mark any = given.stream().filter(Objects::nonNull).reduce(null, Mark::either);
-    if (MAKES.matcher(callee).matches()) {
+    boolean mayMake = owner.startsWith("java/util/");
+    if (mayMake && MAKES.matcher(callee).matches()) {
       boolean nested = any != null && (any.nested || !signature.startsWith("copyOf"));
       return new Mark("a set or map that " + nameOf(caller) + " makes", nested);
+    } else if (mayMake && HASHES.matcher(callee).matches() && Mark.stored(any) == null) {
+      return new Mark("a hash set or map that " + nameOf(caller) + " makes", false, true);
     } else if (any == null) {
       return marks.get(signature);
     } else if (!owner.startsWith("java/") && signatures.contains(signature)) {
@@ -307,6 +367,12 @@ final class UnorderedFlow {
     } else if (PASSES_ON.matcher(callee).matches()
         || (callee.startsWith("java/util/stream/Stream.collect(") && given.getFirst() == null)) {
       return any;
+    } else if (any.hashed) {
+      expose(ITERATES.matcher(callee).matches() ? any : null);
+      return STREAMS_ON.matcher(callee).matches() ? any : null;
+    } else if (FILLS.matcher(callee).matches()
+        && given.stream().skip(1).allMatch(Objects::isNull)) {
+      return null;
     } else if (WRAPS.matcher(callee).matches()) {
       return new Mark(any.origin, true);
     } else if (TAKES_OUT.matcher(callee).matches()) {
@@ -411,7 +477,8 @@ final class UnorderedFlow {
   private boolean isOfMachine(MethodModel method) {
     String owner = method.parent().orElseThrow().thisClass().asInternalName().replace('/', '.');
     return Stream.<Class<?>>iterate(machine, Objects::nonNull, Class::getSuperclass)
-        .anyMatch(each -> each.getName().equals(owner));
+            .anyMatch(each -> each.getName().equals(owner))
+        && Machine.class.isAssignableFrom(machine);
   }
 
   private Object valueOf(FieldInstruction read) {

@@ -95,6 +95,19 @@ public final class Wiring {
     return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
   }
 
+  /** Throws {@link Found} if one of the check's predicates can see the JVM's order of a set. */
+  public void vetPredicates() {
+    Stream.of(
+            check.invariants(),
+            check.goals(),
+            check.finishes(),
+            check.constraints(),
+            check.damageGuards(),
+            check.readiness())
+        .flatMap(List::stream)
+        .forEach(each -> Impurity.requireNone(each.predicate().getClass(), "the check"));
+  }
+
   public String nameOf(int part) {
     return composition.parts().get(part).name();
   }

@@ -95,6 +95,7 @@ public final class World extends StateView {
     inFlight = new InFlight(wiring.check.faults().network());
     Worker.whereabouts(this::stepsEndingIn);
     try {
+      wiring.vetPredicates();
       monitors = new Monitors(wiring);
       wiring.roots.forEach(home -> changed(resident(home)));
       explanation = start.get();

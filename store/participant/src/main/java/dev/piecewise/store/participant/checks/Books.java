@@ -15,6 +15,7 @@ import dev.piecewise.store.participant.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -32,7 +33,8 @@ public final class Books {
     view.all(TableModel.class).forEach(table -> values.addAll(holdings(table, view)));
     Stream<Cell> cells = only(Stored.Data.class, values.stream()).map(Stored.Data::cell);
     return values.stream().anyMatch(Stored.Undecided.class::isInstance)
-        || balances(cells).sum() == balances(Workloads.OPENING.values().stream()).sum();
+        || balances(cells).sum()
+            == balances(new TreeMap<>(Workloads.OPENING).values().stream()).sum();
   }
 
   /**
