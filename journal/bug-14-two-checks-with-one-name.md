@@ -19,3 +19,5 @@ A plan's JUnit test compared nothing.
 invariant of the same name still stood in for a failing check. They were then also compared by their lambda's class and by what it captures. `NamesakesTest` fails without that.
 
 A second review read that fix and its change to `NamesakesTest`, and found no fault.
+
+A third review reran the script and read the comparison of whole pictures. It found no fault.

@@ -27,3 +27,5 @@ A replay in which no step is possible is undecided, an undecided replay stays so
 `OldBugsTest` still does the same through the launcher.
 
 **What a pass means.** Without a patch, it says that this one run no longer breaks its promise. Whether another run does is for the check itself to say.
+
+**Review.** An independent review reran the script, which passes, and read `Retelling`, `Relapse` and `staysFixed`. It found no way to a pass for a trace that has strayed. It wrote no new attack.

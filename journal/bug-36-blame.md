@@ -35,3 +35,5 @@ Asked for members on other nodes, `RealTable` makes a real change to the nodes t
 `StoreDriftTest.aTooLooseModelIsBlamedInThePlaceOfItsClient` first lets the unchanged check pass, and asserts what it did before.
 
 **Cost.** In a fresh checkout a model that really is too loose is named but not blamed.
+
+**Review.** An independent review reran the script, which passes, and read the rules for moving the blame and the changed tests. It found no fault, and wrote no new attack.

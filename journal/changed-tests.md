@@ -269,3 +269,17 @@ These were read once more at the end. The changes to `RemovalChecks` and `Sites`
 | `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
 | `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
 | `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
+
+# The checker's later fixes: B13, B33, B36 and B90
+
+An independent review read these changes.
+
+| Change | Judgement |
+|---|---|
+| `SearchTest`, `ProgressTest`, `AgendaTest`, `ClaimTrapsTest` and one test of `ReexecutionTest` expect a missed goal to be `INCONCLUSIVE` | As strict. Each still demands the words "never reaches", with the same goals, so a search that ran out of time does not do. The project's checks still fail their JUnit tests on it |
+| Two tests of `ReexecutionTest` expect "a run did not repeat" to be `INCONCLUSIVE` | As strict about the alarm. One no longer replays a trace, since none is written |
+| Two tests of `DriftTest` expect a suspicion first | They follow B36's fix. They still demand the finding, its text, and the blame on the model once that is what has changed, and now also no blame for another model's change |
+| `DriftTest.slackIsWhatOnlyTheModelDoes` doubles its time | As strict. It tries again only for want of runs, and the assertion is the same |
+| `StoreDriftTest` first lets the unchanged check pass | The same assertions, after the pass that the blame now needs. That a fresh checkout does not blame the model is B36's recorded cost |
+| `FrozenTest` | Stricter. It has only gained cases |
+| The invariant "money is conserved" of `Books` sorts the opening balances before it adds them (by this review) | The same sum |
