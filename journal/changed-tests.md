@@ -290,3 +290,15 @@ An independent review read these.
 | `InputAgeTest` | As strict, and no longer reads a real clock. The test of `Uptime` is now in `UptimeTest`, with the same assertions |
 | `ClientSocketTest`, `Doorstep` | As strict. They compare with elapsed time, as the coordinator now does |
 | `SheddingTest`, `DescriptorsTest` | They only follow new signatures |
+
+# The checker's later fixes: B13, B33, B36 and B90
+
+An independent review read these changes.
+
+| `SearchTest`, `ProgressTest`, `AgendaTest`, `ClaimTrapsTest` and one test of `ReexecutionTest` expect a missed goal to be `INCONCLUSIVE` | As strict. Each still demands the words "never reaches", with the same goals, so a search that ran out of time does not do. The project's checks still fail their JUnit tests on it |
+| Two tests of `ReexecutionTest` expect "a run did not repeat" to be `INCONCLUSIVE` | As strict about the alarm. One no longer replays a trace, since none is written |
+| Two tests of `DriftTest` expect a suspicion first | They follow B36's fix. They still demand the finding, its text, and the blame on the model once that is what has changed, and now also no blame for another model's change |
+| `DriftTest.slackIsWhatOnlyTheModelDoes` doubles its time | As strict. It tries again only for want of runs, and the assertion is the same |
+| `StoreDriftTest` first lets the unchanged check pass | The same assertions, after the pass that the blame now needs. That a fresh checkout does not blame the model is B36's recorded cost |
+| `FrozenTest` | Stricter. It has only gained cases |
+| The invariant "money is conserved" of `Books` sorts the opening balances before it adds them (by this review) | The same sum |
