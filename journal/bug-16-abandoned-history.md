@@ -44,6 +44,7 @@ without the directory, which waited for that host's replica. The two rules that 
 - A follower that had forgotten entries in a later term than the leader's crashed at each append, for ever.
 - A replica that was erased on Tuesday kept a note of where its log had ended, and refused to vote for Wednesday's shorter one. The note now has its history.
 - With Tuesday's clocks a day ahead, a restart of all stops, as it should. But `status` said to wait for an election. It now names the nodes whose histories differ.
+
 **Review.** An independent review broke the fix in three ways, each on real processes. All three are fixed, each with a test that failed before.
 
 - An origin counted as committed only once a command followed it. So a shard that had served only reads since the restore took Tuesday's values back in a restart of all, and beside a leader it could stop electing.
@@ -56,4 +57,4 @@ Twenty restarts of all nodes, the last with a disk from more than 16 eras before
 
 With one piece taken out at a time, `RestoredDisksTest` failed without the follower's refusal, the origin in a vote, the blank vote, the disowning, and its rule for all members but one. `RestoreTest` failed without eras.
 No test failed when a blank vote did not count as a lost log, since two foreign followers also keep a leader from committing.
-From reading alone: if `recover` is interrupted after it has forced a replica that had lost its log, a second run may take the other logs for a rival history, and ask for their folders to be moved away.
+It also saw that if `recover` was interrupted after it had forced a replica that had lost its log, a second run would take the other logs for a rival history. That is fixed (`SurvivingReplicasTest`).

@@ -123,10 +123,8 @@ class SurveyTest {
             List.of(),
             null,
             Map.of());
-    // Node 4 has a topology. If none had, the cure would be another.
-    Survey all = survey(List.of(), erased, report(4));
-    var nodes =
-        List.of(member(0), member(1), member(2).asRemoved(), member(3).asRemoved(), member(4));
+    Survey all = survey(List.of(), erased);
+    var nodes = List.of(member(0), member(1), member(2).asRemoved(), member(3).asRemoved());
     Status status =
         new Survey(all.config().withNodes(nodes), all.atlas(), all.reports(), List.of()).status();
     assertThat(status.ownerOf(0).diagnosis().cure()).startsWith("Start node 1,");

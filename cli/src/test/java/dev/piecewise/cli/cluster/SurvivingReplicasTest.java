@@ -3,6 +3,7 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
@@ -143,6 +144,50 @@ class SurvivingReplicasTest {
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
                 .mayRecoverByItself())
         .isFalse();
+  }
+
+  @Test
+  void onlyAnOperatorChoosesBetweenTwoCommittedHistories() {
+    var tuesday = new Origin(5, 3, 0, 1, 100, false);
+    var wednesday = new Origin(5, 3, 1, 2, 200, false);
+    assertThat(survivors(log(0, 9, tuesday), log(1, 8, wednesday)).rivals())
+        .containsExactly(List.of(0), List.of(1));
+  }
+
+  @Test
+  void aLogThatWasForcedFromATableAloneIsNoRivalOfTheOthers() {
+    var forced = new Origin(1000, 1000, 0, 1, 200, true);
+    SurvivingReplicas replicas =
+        survivors(log(0, 1000, forced), log(1, 8, new Origin(5, 3, 1, 2, 100, false)));
+    assertThat(replicas.rivals()).isEmpty();
+    assertThat(replicas.best().orElseThrow().node()).isZero();
+  }
+
+  private static SurvivingReplicas survivors(ReplicaLog... logs) {
+    return new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(logs));
+  }
+
+  private static ReplicaLog log(int node, long last, Origin origin) {
+    return new ReplicaLog(
+        0,
+        node,
+        1,
+        false,
+        false,
+        false,
+        false,
+        false,
+        false,
+        OLD,
+        List.of(),
+        1,
+        last,
+        0,
+        last,
+        last,
+        0,
+        new History(List.of(origin)),
+        origin);
   }
 
   /** Only node 0 has the latest entry, which names these members. */

@@ -78,10 +78,23 @@ public record RecoveryState(
       return applied >= forgotten;
     }
 
+    /**
+     * An interrupted recovery may have gone on from a replica whose log, and history, were lost.
+     */
+    private boolean wasForcedBeyond(ReplicaLog other) {
+      return history.origins().stream()
+          .anyMatch(
+              it ->
+                  it.forced()
+                      && it.index() > other.lastIndex
+                      && it.clockMillis() > other.origin.clockMillis());
+    }
+
     /** Whether it has gone on beyond a point at which another replica began a new history. */
     public boolean isOutdoneBy(ReplicaLog other) {
       return other.origin != null
           && !history.includes(other.origin)
+          && !wasForcedBeyond(other)
           && ((origin != null && !other.history.includes(origin))
               || (stored > other.origin.position()
                   && (other.whole() || applied > other.origin.position())));
