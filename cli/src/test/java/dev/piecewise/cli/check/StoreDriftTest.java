@@ -72,7 +72,7 @@ class StoreDriftTest {
     assertThat(check.at("/own_model/text").asText())
         .contains("visible trace", "table model cannot produce", "It allows there");
 
-    assertThat(check.at("/neighbours/text").asText()).contains("confirmed on real code");
+    assertThat(check.at("/neighbours/text").asText()).startsWith("confirmed on real code");
     Ended replayed = run(planted, "replay", check.at("/neighbours/trace").asText());
     assertThat(replayed.code).isEqualTo(Exit.FAILED);
     assertThat(replayed.output).contains("The violation recurs.").doesNotContain("log/0@0 chooses");
