@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /**
@@ -136,12 +138,12 @@ public final class TestCluster implements AutoCloseable {
     await("every replica counts", Status::allHealthy);
   }
 
-  public void await(String what, Predicate<Status> condition) {
-    uninterrupted(
-        () ->
-            assertThat(cluster.await(PATIENCE, condition))
-                .as(() -> "waiting until " + what + "\n" + describe())
-                .isPresent());
+  /** Returns the first status that meets the condition. */
+  public Status await(String what, Predicate<Status> condition) {
+    var found = new AtomicReference<Optional<Status>>();
+    uninterrupted(() -> found.set(cluster.await(PATIENCE, condition)));
+    assertThat(found.get()).as(() -> "waiting until " + what + "\n" + describe()).isPresent();
+    return found.get().orElseThrow();
   }
 
   /** Kills every node, and fails if any had broken down by itself. */

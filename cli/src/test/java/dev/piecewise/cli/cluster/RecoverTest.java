@@ -418,13 +418,7 @@ class RecoverTest {
       cluster.kill(2);
       // A node is given no new replica once it has been silent for five seconds.
       Thread.sleep(Duration.ofSeconds(10));
-      try (var operator = cluster.connectAsOperator(4)) {
-        while (cluster.marks("began a copy", 0, 1) == 0) {
-          operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "0", "8192");
-        }
-      }
-      List.of(4, 5, 6).forEach(cluster::kill);
-      cluster.await("the child has its slots", _ -> cluster.marks("finished a split", 0, 1) > 0);
+      splitWithoutTheDirectory(cluster);
       Thread.sleep(Duration.ofSeconds(2));
       List.of(0, 1).forEach(cluster::kill);
       List.of(2, 4, 5, 6).forEach(cluster::start);
@@ -446,6 +440,34 @@ class RecoverTest {
           assertThat(insist(client, "GET", key)).as(key).isEqualTo(new Reply.Bulk("1"));
         }
       }
+    }
+  }
+
+  /**
+   * Kills the directory as the copy begins, and returns once the child has its slots. Only the
+   * directory tells a new leader of the split, so after an election it has to come back once more.
+   */
+  private static void splitWithoutTheDirectory(TestCluster cluster) throws Exception {
+    long copies = 0;
+    while (true) {
+      try (var operator = cluster.connectAsOperator(4)) {
+        while (cluster.marks("began a copy", 0, 1) == copies) {
+          operator.call("PIECEWISE", "CHANGE", "1", "SPLIT", "0", "8192");
+        }
+      }
+      List.of(4, 5, 6).forEach(cluster::kill);
+      long term = shardLog(cluster, 0).term();
+      var end = Instant.now().plus(TestCluster.PATIENCE);
+      while (shardLog(cluster, 0).term() == term || cluster.marks("gave slots up", 0, 1) > 0) {
+        if (cluster.marks("finished a split", 0, 1) > 0) {
+          return;
+        }
+        assertThat(Instant.now()).as("the child has its slots").isBefore(end);
+        Thread.sleep(100);
+      }
+      copies = cluster.marks("began a copy", 0, 1);
+      assertThat(copies).as("copies that elections have ended").isLessThan(4);
+      List.of(4, 5, 6).forEach(cluster::start);
     }
   }
 

@@ -81,14 +81,17 @@ class StatusTest {
     assumeTrue(shell("truncate -s 1G image && mkfs.ext4 -q image && mkdir disk"));
     assumeTrue(shell("mount -o loop image disk"), "it may not mount a file system here");
     try (var cluster = TestCluster.start(dir.resolve("c"), 4, 4, "--repair-after=8")) {
+      // A paused directory counts no silence, so a slow start does not cost the node its shards.
+      List.of(0, 1, 2).forEach(cluster::pause);
       cluster.kill(3);
       assertThat(shell("mv c/node-3 disk && ln -s ../disk/node-3 c/node-3")).isTrue();
       cluster.start(3);
+      List.of(0, 1, 2).forEach(cluster::resume);
       cluster.awaitHealthy();
       try {
         assertThat(shell("fsfreeze --freeze disk")).isTrue();
-        cluster.await("it is noticed", status -> status.nodes().get(3).diskHung());
-        Status status = cluster.status();
+        // The repair time runs from now on, so a later status might come after the repair.
+        Status status = cluster.await("it is noticed", first -> first.nodes().get(3).diskHung());
         assertThat(status.nodes().get(3).state()).isEqualTo(Life.DOWN);
         assertThat(status.shards())
             .filteredOn(shard -> shard.replicas().contains(3))
