@@ -73,7 +73,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B45 | [A restart after `recover` stopped everything](bug-45-restart-after-recover.md) | Fixed |
 | B46 | [`recover` waited for ever if tables were lost](bug-46-recover-with-lost-tables.md) | Fixed |
 | B47 | [A copy onto a slow disk started again for ever](bug-47-copy-onto-a-slow-disk.md) | Fixed |
-| B48 | [A busy shard's lost replica was never repaired](bug-48-busy-shard-is-never-repaired.md) | Fixed |
+| B48 | [A busy shard's lost replica was never repaired](bug-48-busy-shard-is-never-repaired.md) | Partly fixed |
 | B49 | [Keys with one hash made `SCAN` stop a leader, and `FLUSHALL` kill nodes](bug-49-keys-with-one-cursor.md) | Fixed |
 | B50 | [A client that half-closed was read past every limit](bug-50-half-close.md) | Fixed |
 | B51 | [24 clients in `MULTI` ran a node out of heap](bug-51-multi-queue.md) | Fixed |
@@ -108,5 +108,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
 | B94 | [Shards went on reading large values for clients that had gone](bug-94-abandoned-large-reads.md) | Fixed |
 | B118 | [A copy of a salvaged table made an old log trusted](bug-118-copy-of-a-salvage.md) | Fixed |
+| B135 | [Old disks served a shard that had gone to nodes which they took for absent](bug-135-absent-nodes-had-no-witness.md) | Partly fixed |
+| B136 | [Each election kept a new node waiting for its share](bug-136-election-delays-a-new-node.md) | Fixed |
 | B121 | [A leader that restarted at once could need a whole copy](bug-121-snapshot-after-a-short-silence.md) | Fixed |
 | B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |

@@ -11,3 +11,5 @@ cleared on the *old* log. As a trusted majority they elected one of themselves i
 **Test.** The check, and its trace `copy-of-a-salvage-clears-an-old-log`. The check also fails if `ForcedRestart` never skips a gap, or if a replica with a leader ignores the order to salvage.
 
 **Cost.** After an ordinary copy, a follower is trusted only once its log has reached the copy's position. The check takes about five seconds.
+
+**Review.** An independent review read the fix for a replica that is never trusted again, and found none: an ordinary copy ends at a committed position, which the leader's log has. The older checks of `ForcedRestartChecks` are as strict as before.

@@ -18,7 +18,10 @@ the manual allows. An independent review found it.
 **Tests.** `LogBudgetTest` drives three replicas by hand, and has a test for each of the four. Each failed when its part of the fix was taken out. `MemoryPoolTest` shows that a share follows the number of machines.
 The script that showed the bug passes, also with the standard heap and 2,000 MiB of writes. The log's files then had 661 MiB, where they had 2,027 and 1,024 are allowed.
 
-**Changed tests.** `PacingTest` gives its replica the same share of 2 MiB through its context, since `TableSettings.sharing` is gone. The 512 MiB that it divides are now in `MemoryBudget`, where no test pins them.
+**Changed tests.** `PacingTest` gives its replica the same share of 2 MiB through its context, since `TableSettings.sharing` is gone. The 512 MiB that it divides are now in `MemoryBudget`, where `MemoryBudgetTest` pins them.
 
 **Cost.** One small row in the log for each 64 KiB of commands. A follower reads an entry back from disk if more than its share, which is from 64 KiB to 1 MiB, came before the commit did. The effect on speed was not
 measured. A log from before this change has no spans, so its old entries count as small ones until they are forgotten.
+
+**Review.** An independent review read `Delivery`, `EntrySizes` and `Saver` for a stall while waiting for room, and found none. What a replica holds of the pool is always reported as taken in the end, and a waiting command asks again
+at each input and on a timer. It has no place in a queue, though, so it waits for as long as other replicas keep three quarters of the pool busy.

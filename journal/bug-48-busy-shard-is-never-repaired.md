@@ -1,5 +1,7 @@
 # B48. A busy shard's lost replica was never repaired
 
+**State: fixed, unless a node logs more than seven eighths of its heap during one copy.**
+
 **How it showed.** One disk of three was lost while one shard of 64, which held 400 MiB, took 5 MiB of writes a second. Whole copies were made and thrown away, one after
 the other, until the writes stopped. Meanwhile a restart of another node stopped the shard. An independent review found it.
 
@@ -21,3 +23,9 @@ now sees the repair after 15 s under 5.0 MiB/s.
 
 **The condition that stays.** A node must have more heap than it logs during one repair, as `docs/running.md` has always said, and it now says that an eighth must be spare. That advice was untrue unless all shards were equally busy.
 A copy under more writes than that still starts again. To end it too, the copier would have to apply the log while it copies, or the shard would have to turn writes away. Neither was tried.
+
+**The test of the remainder.** `known-issues/run B48` runs [copy-outlasts-the-log.py](../known-issues/scripts/copy-outlasts-the-log.py), which is expected to fail.
+
+**The fix left to try.** Slow the shard's writers while its copier makes progress and the pool is nearly full. A copier that answers but has stalled must not stop them.
+
+**Review.** An independent review read `LogBudget` for a log without a bound, and found none: a replica within its share keeps no more than that, and the others give way at each input while the pool is full. It added the test of the remainder.

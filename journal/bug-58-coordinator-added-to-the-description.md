@@ -11,3 +11,5 @@
 **Tests.** `ClusterConfigTest.theIdentityCoversFoundersThatOnlyCoordinateButNotThoseThatJoined` fails without the fix. In the script, the changed description is refused.
 
 **Cost.** Every identity changes, along with the format of folders.
+
+**Review.** An independent review read the fix for two descriptions that would share an identity, and for a joined node that would change it. It found neither.

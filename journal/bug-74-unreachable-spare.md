@@ -17,3 +17,5 @@ A time limit on moves was rejected, since it cannot tell a large shard from a cu
 **Cost.** One new message, four hops a second for each newcomer. A repair may go to a fuller node, which the balancer evens out later. A new leader of the directory has to find the bad node again. If the leader
 reaches the node and the other members do not, the move ends, and the shard is `degraded` while another member leads. The trace `former-replicas-elect-a-leader` no longer replayed with echoes in flight, and was
 found anew with the same patch and violation.
+
+**Review.** An independent review read the fix for a sound move that is called off, and for a repair that a shunned node blocks. It found neither.

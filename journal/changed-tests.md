@@ -269,3 +269,26 @@ These were read once more at the end. The changes to `RemovalChecks` and `Sites`
 | `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
 | `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
 | `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
+
+# Placement and the log's budgets
+
+An independent review read these changes since 09008ed6.
+
+| Change | Judgement |
+|---|---|
+| `PacingTest` is given its share of unsaved bytes | Looser, since nothing pinned the node's 512 MiB any more. `MemoryBudgetTest` now does |
+| `CatchUpTest`, `NodeTest`, `HostTest` | As strict: a comment, the number of the format, and a new case |
+| `ForcedRestartChecks` | As strict. Each new step of the model is taken only in the new check |
+| The schedules `late-report-ends-the-next-move`, `host-erases-on-any-chart` and `suspect-votes` | As strict. They steer round new guards, with the same patches. The first two break the same monitor, and the third now shows replicas that differ |
+
+The search still finds those bugs, and `freshness-for-any-start`. Each was given three of the checks that used to find it, and was found with all of three seeds, before and after. The median seconds of CPU, on a busy machine, went from
+5 to 9, 16 to 14, 10 to 10, and 22 to 26. The whole plan was not run.
+
+That review changed these itself.
+
+| Change | Why |
+|---|---|
+| `RecoverTest.aParentThatHasForgottenItsSplit…` brings the directory back if the parent has an election before the hand-over | It had failed once under load. The copy takes about 8 s, and only the directory tells a new leader of the split, so the test waited for what is not promised. A pause of 2 s reproduced that. The scene and the assertions are the same |
+| `StatusTest.anIdleNodeWhoseDiskHangs…` pauses the directory while it moves a folder, and judges the first status that shows the hang | It had failed once under load, since the node held no shards. Both the restart and the second status raced with the repair time of 8 s. The assertions are the same |
+| `AbsencesTest` asks whether a restart ends, and no longer whom it awaits | Since [B135](bug-135-absent-nodes-had-no-witness.md) the second depends on who has answered. It has two more cases |
+| `SurveyTest.removedNodesThatAnErasedOneAwaits…` has a fifth node, with a topology | Without one the cure is another. It still fails without its fix |
