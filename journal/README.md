@@ -41,7 +41,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
-| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed |
+| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed as far as is possible |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
 | B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed as far as is possible |
@@ -111,4 +111,9 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B135 | [Old disks served a shard that had gone to nodes which they took for absent](bug-135-absent-nodes-had-no-witness.md) | Partly fixed |
 | B136 | [Each election kept a new node waiting for its share](bug-136-election-delays-a-new-node.md) | Fixed |
 | B121 | [A leader that restarted at once could need a whole copy](bug-121-snapshot-after-a-short-silence.md) | Fixed |
-| B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |
+| B139 | [A child could cut its first generation short](bug-139-stale-progress-in-a-child.md) | Fixed |
+| B140 | [After `recover` had undone a split, a shard committed half of a transaction](bug-140-two-parts-on-one-shard.md) | Fixed |
+| B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
+| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Open |
+| B127 | [Large reads stall a node with one thread long after their clients have gone](bug-127-large-reads-on-one-thread.md) | Open |
+| B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

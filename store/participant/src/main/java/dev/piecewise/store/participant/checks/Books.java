@@ -15,6 +15,7 @@ import dev.piecewise.store.participant.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -26,13 +27,18 @@ public final class Books {
     return balances(cells(view)).allMatch(balance -> balance >= 0);
   }
 
+  static boolean atMostOneCoinIsDeposited(View view) {
+    return balances(cells(view)).sum() <= balances(Workloads.OPENING.values().stream()).sum() + 1;
+  }
+
   /** Fails if an attempt was applied on one shard and not on another, or twice. */
   static boolean moneyIsConserved(View view) {
     List<Object> values = new ArrayList<>();
     view.all(TableModel.class).forEach(table -> values.addAll(holdings(table, view)));
     Stream<Cell> cells = only(Stored.Data.class, values.stream()).map(Stored.Data::cell);
     return values.stream().anyMatch(Stored.Undecided.class::isInstance)
-        || balances(cells).sum() == balances(Workloads.OPENING.values().stream()).sum();
+        || balances(cells).sum()
+            == balances(new TreeMap<>(Workloads.OPENING).values().stream()).sum();
   }
 
   /**
