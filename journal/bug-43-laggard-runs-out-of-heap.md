@@ -24,4 +24,4 @@ The script that showed the bug passes, also with the standard heap and 2,000 MiB
 measured. A log from before this change has no spans, so its old entries count as small ones until they are forgotten.
 
 **Review.** An independent review read `Delivery`, `EntrySizes` and `Saver` for a stall while waiting for room, and found none. What a replica holds of the pool is always reported as taken in the end, and a waiting command asks again
-at each input and on a timer. It has no place in a queue, though, so it waits for as long as other replicas keep three quarters of the pool busy.
+at each input and on a timer. It has no place in a queue, though, so it waits for as long as other replicas keep three quarters of the pool busy. The script passed again on the merged code.

@@ -12,4 +12,4 @@
 
 **Cost.** Every identity changes, along with the format of folders.
 
-**Review.** An independent review read the fix for two descriptions that would share an identity, and for a joined node that would change it. It found neither.
+**Review.** An independent review read the fix for two descriptions that would share an identity, and for a joined node that would change it. It found neither. The script passed again on the merged code.

@@ -17,4 +17,4 @@ the nodes that answer may [know nothing of newer ones](bug-76-every-topology-is-
 
 **Cost.** None.
 
-**Review.** An independent review read the fix and found no fault. One test had stopped passing, since [B76's fix](bug-76-every-topology-is-damaged.md) gives another cure when no node has a topology. It now has a node with one, and still fails without its fix.
+**Review.** An independent review read the fix and found no fault. One test had stopped passing, since [B76's fix](bug-76-every-topology-is-damaged.md) gives another cure when no node has a topology. It now has a node with one, and still fails without its fix. The script passed again on the merged code.

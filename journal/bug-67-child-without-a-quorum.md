@@ -18,4 +18,4 @@ The child does wait for its dead node or for `recover`, as every shard does that
 **Cost.** A split that could have ended on two nodes is rolled back. `status` cannot tell whether the slots have been handed over, so it may say `unavailable` of a parent that still serves them all, until the split is
 called off; its reason says "may". The patch `stalled-repairs-block-the-others` follows the changed line.
 
-**Review.** An independent review traced, by reading, a dead node that returns while the parent is being repaired, and a new leader of the directory in mid-wait. It found no fault. A split whose parent has an election while the directory is down waits for the directory.
+**Review.** An independent review traced, by reading, a dead node that returns while the parent is being repaired, and a new leader of the directory in mid-wait. It found no fault. A split whose parent has an election while the directory is down waits for the directory. The script passed again on the merged code.

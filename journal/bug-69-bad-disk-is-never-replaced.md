@@ -36,4 +36,4 @@ first form of the second passed without the fix, because RocksDB noticed the wro
 state, in which it deletes the files that it does not know. A record that could not fit in its block is now damage, and the table is set aside whole. `DataFolderTest.aBadSectorAtTheEndOfTheManifestIsNotTakenForATornWrite`
 failed before that.
 
-**Review of the hung disk.** An independent review read the fix and found no fault. The fix gave `StatusTest` a race, since the repair time now runs from the hang; see [the changed tests](changed-tests.md).
+**Review of the hung disk.** An independent review read the fix and found no fault. The fix gave `StatusTest` a race, since the repair time now runs from the hang; see [the changed tests](changed-tests.md). The script passed again on the merged code.

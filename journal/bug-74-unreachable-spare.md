@@ -18,4 +18,4 @@ A time limit on moves was rejected, since it cannot tell a large shard from a cu
 reaches the node and the other members do not, the move ends, and the shard is `degraded` while another member leads. The trace `former-replicas-elect-a-leader` no longer replayed with echoes in flight, and was
 found anew with the same patch and violation.
 
-**Review.** An independent review read the fix for a sound move that is called off, and for a repair that a shunned node blocks. It found neither.
+**Review.** An independent review read the fix for a sound move that is called off, and for a repair that a shunned node blocks. It found neither. The script passed again on the merged code.
