@@ -112,4 +112,5 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B139 | [A child could cut its first generation short](bug-139-stale-progress-in-a-child.md) | Fixed |
 | B140 | [After `recover` had undone a split, a shard committed half of a transaction](bug-140-two-parts-on-one-shard.md) | Fixed |
 | B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
+| B142 | [After some thirty lost answers, votes piled up for the rest of an outage](bug-142-thinning-gives-up.md) | Fixed |
 | B103 | [A trace cannot name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Open |

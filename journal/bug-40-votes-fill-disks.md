@@ -26,4 +26,4 @@ The older checks run without `Settings.Upkeep`, so their states and traces are a
 with one clock 2 s ahead and a healthy node restarted. About 23,000 votes were thinned, every attempt in doubt was decided afterwards, money was conserved, and `conform` explained the whole recording.
 
 **Cost.** Three new messages and two new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
-An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender.
+An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender, or [more after many such losses](bug-142-thinning-gives-up.md).

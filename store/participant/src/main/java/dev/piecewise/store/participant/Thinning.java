@@ -22,8 +22,11 @@ import java.util.List;
  * one of those slots, and is forgotten otherwise.
  */
 final class Thinning {
-  /** Beyond so many, a stretch keeps all that the last one did, so that they soon merge. */
-  private static final int MOST_STRETCHES = 64;
+  /** Beyond so many, a stretch keeps all that the last one did, until that one has grown long. */
+  private static final int MANY_STRETCHES = 64;
+
+  /** Long is this share of all that is thinned, so their number grows as a logarithm. */
+  private static final int LONG_STRETCHES_IN_ALL = 4;
 
   private static final int PAGES_AT_ONCE = 16;
 
@@ -199,13 +202,19 @@ final class Thinning {
   }
 
   private void extend(Stored.Stretch next) {
-    if (stretches.size() >= MOST_STRETCHES) {
+    if (stretches.size() >= MANY_STRETCHES && !isLong(stretches.getLast())) {
       next = next.alsoKeeping(stretches.getLast().kept());
     }
     if (!stretches.isEmpty() && stretches.getLast().kept().equals(next.kept())) {
       next = new Stored.Stretch(stretches.removeLast().from(), next.below(), next.kept());
     }
     stretches.add(next);
+  }
+
+  /** The first stretch may reach back to stamp 0, and is not counted. */
+  private boolean isLong(Stored.Stretch stretch) {
+    long all = thinnedBelow() - stretches.getFirst().below();
+    return stretch.below() - stretch.from() >= all / LONG_STRETCHES_IN_ALL;
   }
 
   private void stopAsking() {

@@ -86,6 +86,22 @@ class OutageTest {
     assertThat(store.tables.getLast().rows).containsKey(RowKeys.data(given));
   }
 
+  /** Each cut between the healthy shards makes two more stretches. */
+  @Test
+  void votesAreDeletedAgainAfterManyLostAnswers() {
+    isolate(2);
+    for (int cut = 0; cut < 50; cut++) {
+      store.simulation.cutLinks.add(Set.of(0, 1));
+      pass(Duration.ofSeconds(8));
+      store.simulation.cutLinks.remove(Set.of(0, 1));
+      work(0, 20);
+    }
+    work(0, 600);
+    int soon = votesOn(1);
+    work(0, 200);
+    assertThat(votesOn(1)).isLessThan(soon + 20);
+  }
+
   private void isolate(int shard) {
     IntStream.of(0, 1, 2, SimulatedStore.SELF.node())
         .filter(node -> node != shard)
