@@ -24,3 +24,9 @@ The list may have too much: attempts that were never acknowledged, that only rea
 
 **Traces.** The new fields show in eight older traces. Seven were found again with their bugs planted. `declines-starve-a-credit` did not recur in 150 seconds, so, as for [B7](bug-07-moved-deadline.md),
 it got the field by hand, and a new checksum. Its bug still shows when it is planted.
+
+**Review.** An independent review lost 3 s of a shard's writes under transfers, and ran `recover` after 75 s, when the others had thinned their votes. It listed 285 attempts. Of 176 transfers that were half applied, 130 were named by their ids.
+The other 46 could not be matched one by one: 129 entries had none of their ids and keys, only slots and a time, as happens when the id was on the damaged shard and the logs have been cut. The proportion is what that would give.
+
+It also found a transaction that is half applied and not listed, although its id survives: one whose keys shared a shard when it ran, and were divided by a split before one side was lost. A vote or an id names one slot for each part, not each key.
+The `UNKNOWN` line and the documents now say so. They also say that `TXN.STATUS` may go on answering `COMMITTED`, and now warn that a resend does not mend a listed transaction.

@@ -27,3 +27,8 @@ with one clock 2 s ahead and a healthy node restarted. About 23,000 votes were t
 
 **Cost.** Three new messages and two new stored types. During an outage each shard asks every replica of every other once a period, and reads its votes once to delete them.
 An outage keeps the votes that name the absent shard, and those of its first 40 s that name a shard with an attempt in doubt. A lost answer keeps one period's votes that name its sender, or [more after many such losses](bug-142-thinning-gives-up.md).
+
+**Review.** An independent review found no half transaction, second decision, false refusal or key locked for good. It ran 811 seeded simulations of 400 s with the production settings, which mixed outages, cut links, elections,
+3,000 splits, and prepares and withdrawals up to 150 s late; 600,000 votes were thinned. Without step 4 the same simulation failed on its eighth seed. The three checks held for 17,000 runs on another seed, and one with three shards, two splits and moves for 3,000.
+On real processes a shard was out for two minutes under transfers, while another was split, a third was moved and a node was restarted: money was conserved, and `conform` explained the recording. The script passes.
+It found that thinning gave up after many lost answers ([B142](bug-142-thinning-gives-up.md)).

@@ -15,6 +15,8 @@ was the other option. But that parent cannot store that the split is off, and a 
 **Tests.** `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost`, and `ForemanTest` for a lost child of a parent that lives.
 
 **Cost.** Such a split is now finished, where it was rolled back. `recover` counts the child as an empty shard, so it may list transactions in its slots that the parent still has.
-Attempts that were undecided at the hand-over are not copied a second time; they are among those listed.
+Attempts that were undecided at the hand-over are not copied a second time; they are listed if the slot that names their part is the child's.
 
 The script for the lost parent passes. In a run on seven nodes that lost the child just after the hand-over, `recover` ended, and all 1,000 keys that were read came back from the parent's one replica.
+
+**Review.** An independent review reran the script, and found that a second copy could give the child a vote that was not its own ([B141](bug-141-a-child-inherits-a-wrong-vote.md)).

@@ -22,3 +22,6 @@ A shard that is being split stays with the leader that it has.
 `known-issues/run B70` runs [elections-restart-a-copy.py](../known-issues/scripts/elections-restart-a-copy.py), which is expected to fail.
 
 **The fix left to try.** Log the copy's position and its count of keys, and a mark for each row that changes behind that position, so that the next leader can rebuild `Copy`. That was not tried.
+
+**Review.** An independent review found that a child could count progress which was not its own ([B139](bug-139-stale-progress-in-a-child.md)), and no other way to end a generation early.
+`participant.progress.stepped` held for 5,000 runs on another seed. `KeepLead` was only read.

@@ -26,3 +26,5 @@ founders' topologies. With their old descriptions they took the founding chart, 
 `recover` for the directory, although starting the new nodes was the cure. It cannot know of them.
 
 The script that first showed the bug never ran `recover`. With that one step added, it passes.
+
+A second review read the fix for any cluster and repeated that run. It found no fault.

@@ -15,3 +15,6 @@ In one run of the script, the `MGET` was answered 1 s after the readers had gone
 **Cost.** A request that would have been served after 2 to 4 s in that queue now gets `-TRYAGAIN`.
 
 **What failed.** Ending a thread's turn after 8 MiB of answers raised the wait to 46 s.
+
+**Review.** An independent review ran the script twice. With four cores to itself, the `MGET` was answered at once. While a checker kept the same cores busy it took 16 s, and the script reported the bug.
+The likely cause is that the 2 s are counted in 80 patrols, which come later on a node that is short of processor time. That was not confirmed, and is not changed.

@@ -269,3 +269,16 @@ These were read once more at the end. The changes to `RemovalChecks` and `Sites`
 | `SeparateNodes`, `OnSocketsTest`, `RuntimeBenchmark`, `StoreKind`, `TableBenchmark`, `Coordinators`, `Sites` | They only follow new signatures |
 | `CoordinatorChecks`, `TableChecks`, `RemovalChecks` | They demand more marks, or have more checks |
 | `JudgeTest` | It follows [B25's fix](bug-25-watches.md): a watch that is too old to judge is now refused, where it used to fail |
+
+# Changes that came with the fixes to transactions and to `recover`
+
+An independent review judged the first three. It made the rest, which nobody else has checked.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` | As strict. A write within the surviving shard must still be there, and the lost shard's key must not. The write across both is new, and must be kept or listed with its key |
+| `RecoverTest` and `ShardReconciliationTest` use `Snapshot.putBack` | The same old rows come back, in place. Their assertions are unchanged |
+| `Ballot`, `ShardModel` and `Watermarks` of the shard's model | They allow more only under `thins`, apart from taking the new messages and knowing the stamps of attempts that a shard starts with. A fellow is told `Forgotten` only if every other part is clear |
+| `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost` | Its wait for the copy now has a deadline, where it could have hung |
+| `ReconciliationTest.anAttemptWithTwoPartsOnOneShardIsRefused` | Its prepare moved to a shared method. It still fails without its fix |
+| The trace `repeated-split-copies-attempts-without-rows` | [B141's fix](bug-141-a-child-inherits-a-wrong-vote.md) changed a parcel in it. It was found again with the same patch, check and violation |
