@@ -262,7 +262,7 @@ or the real piece has had fewer than 100 runs. The assertion is the same, and a 
 
 # Other changes since faa236d
 
-These were read once more at the end. The changes to `RemovalChecks` and `Sites` were read only by their author.
+These were read once more at the end. The changes to `RemovalChecks` and `Sites` had their independent review later, and it is recorded below.
 
 | Change | Judgement |
 |---|---|
@@ -282,3 +282,34 @@ An independent review judged the first three. It made the rest, which nobody els
 | `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost` | Its wait for the copy now has a deadline, where it could have hung |
 | `ReconciliationTest.anAttemptWithTwoPartsOnOneShardIsRefused` | Its prepare moved to a shared method. It still fails without its fix |
 | The trace `repeated-split-copies-attempts-without-rows` | [B141's fix](bug-141-a-child-inherits-a-wrong-vote.md) changed a parcel in it. It was found again with the same patch, check and violation |
+
+# Old disks that go back in place
+
+An independent review read these.
+
+| `DurabilityTest`, `FormerReplicasTest`, `RecoverTest`, `ShardReconciliationTest` and the audit's `Damage` put old folders back with `Snapshot.putBack` | As strict. A node would now know a copy and count it as lost, so these tests would pass without the rules that they are for. In place, it sees what it saw before. No assertion, limit or seed changed |
+| `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` is unchanged, and its old folders are now known to be copies | It still demands that all three hear of their removal and stop |
+| `RemovalChecks` gained `placement.removal.while-it-reports` | Only an addition. It demands the mark of the request that is held up, and `live-node-is-declared-lost` shows that it can fail |
+| `Sites` tells each host that its founding is confirmed | As strict: that is how every host behaved before the setting existed. The checks that use `Sites` do not cover an unconfirmed founding |
+
+# The fixes of B8 and B84
+
+
+| `FrontDoorTest` | As strict. Every request and assertion is kept, and two are new. It no longer shows that a first packet may come up to 100 ms after the connection, which it showed only by chance |
+| `DriftTest` | As strict. The assertion is the same, and more time is given only to a report that had too few runs or behaviours, so a wrong report is not tried until it passes |
+| `CoordinatorTest` | Stricter. It demands one dated prepare, and no plain one |
+| `InputAgeTest` | As strict, and no longer reads a real clock. The test of `Uptime` is now in `UptimeTest`, with the same assertions |
+| `ClientSocketTest`, `Doorstep` | As strict. They compare with elapsed time, as the coordinator now does |
+| `SheddingTest`, `DescriptorsTest` | They only follow new signatures |
+
+# The checker's later fixes: B13, B33, B36 and B90
+
+An independent review read these changes.
+
+| `SearchTest`, `ProgressTest`, `AgendaTest`, `ClaimTrapsTest` and one test of `ReexecutionTest` expect a missed goal to be `INCONCLUSIVE` | As strict. Each still demands the words "never reaches", with the same goals, so a search that ran out of time does not do. The project's checks still fail their JUnit tests on it |
+| Two tests of `ReexecutionTest` expect "a run did not repeat" to be `INCONCLUSIVE` | As strict about the alarm. One no longer replays a trace, since none is written |
+| Two tests of `DriftTest` expect a suspicion first | They follow B36's fix. They still demand the finding, its text, and the blame on the model once that is what has changed, and now also no blame for another model's change |
+| `DriftTest.slackIsWhatOnlyTheModelDoes` doubles its time | As strict. It tries again only for want of runs, and the assertion is the same |
+| `StoreDriftTest` first lets the unchanged check pass | The same assertions, after the pass that the blame now needs. That a fresh checkout does not blame the model is B36's recorded cost |
+| `FrozenTest` | Stricter. It has only gained cases |
+| The invariant "money is conserved" of `Books` sorts the opening balances before it adds them (by this review) | The same sum |

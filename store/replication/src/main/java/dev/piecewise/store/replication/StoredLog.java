@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class StoredLog {
   private static final Bytes FLOOR = Bytes.of("floor");
   private static final Bytes REFILLING = Bytes.of("refilling");
   private static final Bytes PLACE = Bytes.of("place");
+  private static final Bytes COMMITTED_ORIGIN = Bytes.of("origin");
 
   /** The place of a replica whose disk is never copied. */
   static final long ANYWHERE = 0;
@@ -46,7 +48,7 @@ final class StoredLog {
   private final List<Long> syncing = new ArrayList<>();
 
   /** Where this log ended when it was last erased, or null if it never was. */
-  private final Point floor;
+  private final Mark floor;
 
   /**
    * Whether this log began with nothing, and may still lack what an earlier one held. It is stored
@@ -61,6 +63,9 @@ final class StoredLog {
    * be running, so a copy proves no more than a log that is refilling.
    */
   private boolean copied;
+
+  /** The index of the last origin that was noted as committed, or 0. */
+  private long committedOrigin;
 
   private boolean refillEnding;
   private long last;
@@ -78,7 +83,7 @@ final class StoredLog {
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
-    floor = (Point) disk.get(FLOOR);
+    floor = (Mark) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
       copied = before != place && !isBlank();
@@ -86,6 +91,7 @@ final class StoredLog {
     if (!copied && place != ANYWHERE) {
       disk.put(PLACE, place);
     }
+    committedOrigin = disk.get(COMMITTED_ORIGIN) instanceof Long index ? index : 0;
     durable = last;
     commit = base.index();
   }
@@ -183,8 +189,11 @@ final class StoredLog {
             EntrySizes.erasure(),
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
+            new Disk.Delete(COMMITTED_ORIGIN),
             new Disk.Delete(ForcedRestart.TARGET),
-            abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
+            abandoned
+                ? new Disk.Delete(FLOOR)
+                : new Disk.Put(FLOOR, isBelowItsFloor() ? floor : summaryAt(last))));
   }
 
   /**
@@ -192,8 +201,18 @@ final class StoredLog {
    * must match this.
    */
   Point furthest() {
-    boolean isBehind = refilling && floor != null && floor.compareTo(pointAt(last)) > 0;
-    return isBehind ? floor : pointAt(last);
+    return isBelowItsFloor() ? floor.point() : pointAt(last);
+  }
+
+  private boolean isBelowItsFloor() {
+    return refilling && floor != null && floor.point().compareTo(pointAt(last)) > 0;
+  }
+
+  /** Whether what it held before it was erased went on in an older history than this one. */
+  boolean wasErasedApartFrom(History offered) {
+    return isBelowItsFloor()
+        && offered.isYoungerThan(floor.history())
+        && floor.history().forkFrom(offered) <= floor.index();
   }
 
   Mark base() {
@@ -214,7 +233,20 @@ final class StoredLog {
   }
 
   History committedHistory() {
-    return history().committed(base.index(), positionAt(last));
+    return history().committed(Math.max(base.index(), committedOrigin), positionAt(last));
+  }
+
+  /**
+   * A log that only serves reads after a restart has no command to show that its origin committed.
+   * The note is durable with the disk's next sync.
+   */
+  void noteCommittedOrigin(Disk disk) {
+    List<Origin> origins = history().origins();
+    long index = origins.size() > 1 ? origins.getLast().index() : 0;
+    if (committedOrigin < index && index <= commit) {
+      committedOrigin = index;
+      disk.put(COMMITTED_ORIGIN, index);
+    }
   }
 
   EntrySizes sizes() {
@@ -339,16 +371,18 @@ final class StoredLog {
   void forgetUpTo(long position, Disk disk) {
     long index = indexOf(position);
     Require.that(index <= commit, "only committed entries are forgotten");
+    rebase(summaryAt(index), new ArrayList<>(), disk);
+  }
+
+  private Mark summaryAt(long index) {
     Mark before = markAt(index);
-    var summary =
-        new Mark(
-            index,
-            before.term(),
-            position,
-            before.members(),
-            before.registrations(),
-            before.history());
-    rebase(summary, new ArrayList<>(), disk);
+    return new Mark(
+        index,
+        before.term(),
+        positionAt(index),
+        before.members(),
+        before.registrations(),
+        before.history());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group is put back to Monday's disks and works on. Then disks of Tuesday turn up, or copies. */
@@ -45,6 +46,12 @@ class RestoredDisksTest {
 
   /** Returns Tuesday's disks. With no restart on Tuesday, Monday's were taken while all ran. */
   private List<Backup> goBackToMonday(int restartsOnTuesday) {
+    List<Backup> tuesday = goBackToMondayAndIdle(restartsOnTuesday);
+    write(WEDNESDAY, 2);
+    return tuesday;
+  }
+
+  private List<Backup> goBackToMondayAndIdle(int restartsOnTuesday) {
     write(MONDAY, 1);
     List<Backup> monday = backUp();
     for (int restart = 0; restart < restartsOnTuesday; restart++) {
@@ -53,10 +60,7 @@ class RestoredDisksTest {
     }
     write(TUESDAY, 3);
     List<Backup> tuesday = backUp();
-    group.clockMillis++;
-    ALL.forEach(id -> group.node(id).restore(monday.get(id)));
-    group.restartAll();
-    write(WEDNESDAY, 2);
+    goBackTo(monday);
     return tuesday;
   }
 
@@ -77,6 +81,17 @@ class RestoredDisksTest {
     assertAllHoldWednesday();
   }
 
+  /** Clients may have read Monday's values, and other shards may have gone on from them. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "3,false", "0,true", "1,true", "3,true"})
+  void itLosesThoughNothingWasWrittenSinceTheRestore(int restartsOnTuesday, boolean allRestart) {
+    group.node(0).restore(goBackToMondayAndIdle(restartsOnTuesday).getFirst());
+    (allRestart ? ALL : List.of(0)).forEach(id -> group.node(id).boot());
+    group.run();
+    write(WEDNESDAY, 2);
+    assertAllHoldWednesday();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void twoOfThemStopTheGroupAndEraseNothing(int restartsOnTuesday) {
@@ -85,6 +100,62 @@ class RestoredDisksTest {
     group.restartAll();
     assertThat(group.leader()).isEmpty();
     assertThat(group.node(2).applied).containsExactly(MONDAY, WEDNESDAY, WEDNESDAY);
+  }
+
+  @Test
+  void soIsOneThatHasForgottenItsEntriesInLaterTerms() {
+    write(MONDAY, 1);
+    List<Backup> monday = backUp();
+    group.restartAll();
+    group.restartAll();
+    write(TUESDAY, 70);
+    Backup tuesday = group.node(2).backUp();
+    assertThat(group.node(2).status().baseIndex()).isPositive();
+    goBackTo(monday);
+    group.node(2).cutOff = true;
+    group.leader().orElseThrow().propose(WEDNESDAY, 80);
+
+    group.node(2).restore(tuesday);
+    group.node(2).boot();
+    group.node(2).cutOff = false;
+    group.run();
+    assertThat(group.node(2).applied).hasSize(81).doesNotContain(TUESDAY);
+  }
+
+  @Test
+  void aReplicaThatWasErasedOnTuesdayDoesNotStopARestartOfAll() {
+    group.node(0).restore(goBackToMonday(3).getFirst());
+    new StoredLog(StoredLog.ANYWHERE, group.node(0)).erase(false, group.node(0));
+    group.node(0).restore(new Backup(Map.copyOf(group.node(0).rows), List.of()));
+    group.restartAll();
+    assertAllHoldWednesday();
+  }
+
+  @Test
+  void tuesdaysTopologyStopsTheGroupButDoesNotMakeItsLogWin() {
+    write(MONDAY, 1);
+    List<Backup> monday = backUp();
+    group.restartAll();
+    Node leader = group.leader().orElseThrow();
+    leader.take(new Log.ChangeMembers(leader.reign, ALL, 5));
+    write(TUESDAY, 3);
+    Backup tuesday = group.node(2).backUp();
+    goBackTo(monday);
+    write(WEDNESDAY, 2);
+
+    group.node(2).restore(tuesday);
+    group.node(2).boot();
+    ALL.forEach(id -> group.node(id).take(new Log.Listed(5, ALL)));
+    long term = group.node(2).status().lastTerm();
+    group.run();
+    assertThat(group.node(2).status().lastTerm()).as("it has opened no term").isEqualTo(term);
+    assertThat(group.node(0).applied).containsExactly(MONDAY, WEDNESDAY, WEDNESDAY);
+  }
+
+  private void goBackTo(List<Backup> disks) {
+    group.clockMillis++;
+    ALL.forEach(id -> group.node(id).restore(disks.get(id)));
+    group.restartAll();
   }
 
   @Test

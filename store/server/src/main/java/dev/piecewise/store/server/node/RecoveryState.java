@@ -12,7 +12,7 @@ import java.util.List;
  * @param synced whether that topology is no older than its start
  * @param removed the nodes that have left the cluster, and that its transport already excludes
  * @param heard the nodes that have lately spoken to this one
- * @param holders the nodes that may be given replicas
+ * @param holders the nodes that may be given replicas, the best for the directory first
  * @param groups those that must have a leader, the directory first
  * @param splits those in which the parent has been told to hand its slots over
  */
@@ -78,10 +78,23 @@ public record RecoveryState(
       return applied >= forgotten;
     }
 
+    /**
+     * An interrupted recovery may have gone on from a replica whose log, and history, were lost.
+     */
+    private boolean wasForcedBeyond(ReplicaLog other) {
+      return history.origins().stream()
+          .anyMatch(
+              it ->
+                  it.forced()
+                      && it.index() > other.lastIndex
+                      && it.clockMillis() > other.origin.clockMillis());
+    }
+
     /** Whether it has gone on beyond a point at which another replica began a new history. */
     public boolean isOutdoneBy(ReplicaLog other) {
       return other.origin != null
           && !history.includes(other.origin)
+          && !wasForcedBeyond(other)
           && ((origin != null && !other.history.includes(origin))
               || (stored > other.origin.position()
                   && (other.whole() || applied > other.origin.position())));
