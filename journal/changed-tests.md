@@ -293,12 +293,23 @@ That review changed these itself.
 | `AbsencesTest` asks whether a restart ends, and no longer whom it awaits | Since [B135](bug-135-absent-nodes-had-no-witness.md) the second depends on who has answered. It has two more cases |
 | `SurveyTest.removedNodesThatAnErasedOneAwaits…` has a fifth node, with a topology | Without one the cure is another. It still fails without its fix |
 
+# Changes that came with the fixes to transactions and to `recover`
+
+An independent review judged the first three. It made the rest, which nobody else has checked.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest.theDirectoryAndAShardLoseEveryReplica` | As strict. A write within the surviving shard must still be there, and the lost shard's key must not. The write across both is new, and must be kept or listed with its key |
+| `RecoverTest` and `ShardReconciliationTest` use `Snapshot.putBack` | The same old rows come back, in place. Their assertions are unchanged |
+| `Ballot`, `ShardModel` and `Watermarks` of the shard's model | They allow more only under `thins`, apart from taking the new messages and knowing the stamps of attempts that a shard starts with. A fellow is told `Forgotten` only if every other part is clear |
+| `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost` | Its wait for the copy now has a deadline, where it could have hung |
+| `ReconciliationTest.anAttemptWithTwoPartsOnOneShardIsRefused` | Its prepare moved to a shared method. It still fails without its fix |
+| The trace `repeated-split-copies-attempts-without-rows` | [B141's fix](bug-141-a-child-inherits-a-wrong-vote.md) changed a parcel in it. It was found again with the same patch, check and violation |
+
 # Old disks that go back in place
 
 An independent review read these.
 
-| Change | Judgement |
-|---|---|
 | `DurabilityTest`, `FormerReplicasTest`, `RecoverTest`, `ShardReconciliationTest` and the audit's `Damage` put old folders back with `Snapshot.putBack` | As strict. A node would now know a copy and count it as lost, so these tests would pass without the rules that they are for. In place, it sees what it saw before. No assertion, limit or seed changed |
 | `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` is unchanged, and its old folders are now known to be copies | It still demands that all three hear of their removal and stop |
 | `RemovalChecks` gained `placement.removal.while-it-reports` | Only an addition. It demands the mark of the request that is held up, and `live-node-is-declared-lost` shows that it can fail |
