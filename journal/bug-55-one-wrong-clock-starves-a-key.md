@@ -16,3 +16,6 @@ The script now has every `SET` and `MGET` served within 50 ms, with the clock be
 
 **What failed.** At first the shard also answered old prepares whose keys were free, and the longest wait in `BacklogTest.everyThreadStandsStill` rose from 867 to 1,056 ms, against a limit of 1,000. It is now 945 ms, and the test is unchanged.
 That figure is sensitive to any change of timing. Over ten seeds it was 784 to 985 ms with the fixes of B55, B64 and B70, and 787 to 1,009 ms without them.
+
+**Review.** An independent review reran the script, and then put one node's clock in the year 9900. Every `SET` and `MGET` of the busy key was served. By reading, only differences of births count, and no real clock can overflow them.
+A node whose clock was faked to before 1970 did not begin to answer clients, for a reason that was not found, so ages from such a clock were not tried.
