@@ -134,6 +134,15 @@ public final class TestCluster implements AutoCloseable {
         () -> assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero());
   }
 
+  /** Until then, {@code recover} could go on from a replica that a move has left behind. */
+  public void awaitErasures() {
+    await(
+        "no node keeps a surplus replica",
+        status ->
+            cluster.survey().reports().values().stream()
+                .allMatch(node -> node.replicas().size() == status.heldBy(node.id())));
+  }
+
   public void awaitHealthy() {
     await("every replica counts", Status::allHealthy);
   }

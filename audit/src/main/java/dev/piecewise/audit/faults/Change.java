@@ -64,6 +64,10 @@ final class Change {
     int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
     var targets = new ArrayList<>(strangers.subList(0, newcomers));
     dice.shuffled(shard.replicas()).stream().limit(REPLICAS - newcomers).forEach(targets::add);
+    if (!nodes.containsAll(targets)) {
+      // If no node answers, the status shows the shards as they were founded.
+      throw new Miss("the status lists a node that has been removed");
+    }
     String to = commaSeparated(targets.stream().sorted().toList());
     return new Change(
         operator,

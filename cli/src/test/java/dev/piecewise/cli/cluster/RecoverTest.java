@@ -161,6 +161,7 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,2,1").succeeds();
+cluster.awaitErasures();
       // Only a leader is sure to have a write.
       cluster.await("node 3 leads", it -> Objects.equals(it.shards().getLast().leader(), 3));
       try (var client = cluster.connect(3)) {
@@ -194,6 +195,7 @@ class RecoverTest {
             dir, 6, 2, "--no-balance", "--repair-after=3600", "--suspect-after=1500")) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,4,5").succeeds();
+cluster.awaitErasures();
       cluster.awaitHealthy();
       try (var client = cluster.connect(3)) {
         // The coordinator then knows both leaders, and sends the next transaction to both at once.
@@ -217,6 +219,7 @@ class RecoverTest {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,4,5").succeeds();
+cluster.awaitErasures();
       cluster.awaitHealthy();
       cluster.kill(5);
       try (var client = cluster.connect(0)) {

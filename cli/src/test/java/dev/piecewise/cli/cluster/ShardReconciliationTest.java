@@ -37,6 +37,7 @@ class ShardReconciliationTest {
             dir, 6, 2, "--no-balance", "--repair-after=3600", "--suspect-after=1500")) {
       cluster.run("move", 0, "--to", "0,1,2").succeeds();
       cluster.run("move", 1, "--to", "3,4,5").succeeds();
+cluster.awaitErasures();
       cluster.awaitHealthy();
       backUpUndecidedVotes(cluster);
       long collections = votesForgotten(cluster);
@@ -168,6 +169,7 @@ class ShardReconciliationTest {
     cluster.run("split", 0).succeeds();
     cluster.run("move", 0, "--to", "0,1,2").succeeds();
     cluster.run("move", 1, "--to", "3,4,5").succeeds();
+cluster.awaitErasures();
     cluster.awaitHealthy();
   }
 
