@@ -10,6 +10,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.NO_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.cli.cluster.ReplicaCondition.REMOVED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.RESTARTED;
+import static dev.piecewise.cli.cluster.ReplicaCondition.UNCORROBORATED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
@@ -145,6 +146,11 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           .formatted(name(causes.get(COPIED_LOG)));
     } else if (logsLost) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
+    }
+    if (steps.isEmpty() && causes.containsKey(UNCORROBORATED)) {
+      return "Start the nodes of every other shard. If it still does not serve, though they reach"
+          + " each other, the disks are from different moments: put back a set that was taken"
+          + " while no node ran, or if there is none, run `recover --accept-data-loss`.";
     }
     // Restarted members need every one of their fellows, so one that lacks writes may stop them.
     boolean needsAll = causes.containsKey(RESTARTED) && !among(causes, OLD_LOG, COPYING).isEmpty();

@@ -21,6 +21,7 @@ public enum ReplicaCondition {
   NO_LOG("without a log"),
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
+  UNCORROBORATED("on a log that depends on a write which another shard has not shown to have"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
@@ -49,6 +50,7 @@ public enum ReplicaCondition {
       case NO_LOG -> NO_LOG;
       case COPIED_LOG -> COPIED_LOG;
       case OLD_LOG -> OLD_LOG;
+      case UNCORROBORATED -> UNCORROBORATED;
       case RESTARTED -> RESTARTED;
       case COPYING -> COPYING;
       case CAUGHT_UP -> {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -25,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class RestoreTest {
   private static final String[] STILL = {"--no-balance", "--repair-after=3600"};
+
+  private static final String ON_SHARD_0 = "b";
+  private static final String ON_SHARD_1 = "a";
 
   @TempDir Path dir;
   @TempDir Path backups;
@@ -54,6 +58,47 @@ class RestoreTest {
           .matches(it -> it.replicas().contains(0));
       cluster.kill(0);
       assertAllRead(cluster, 2);
+    }
+  }
+
+  @Test
+  void disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      setBoth(cluster, "before");
+      backUp(cluster, "before", List.of(0, 1, 2));
+      startAll(cluster);
+      setBoth(cluster, "after");
+      cluster.killAll();
+      startAll(cluster);
+      cluster.killAll();
+      for (int node : List.of(0, 1, 2)) {
+        Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
+      }
+      IntStream.range(0, 6).forEach(cluster::start);
+
+      cluster.await("shard 0 serves", it -> it.shards().getFirst().leader() != null);
+      try (var client = cluster.connect(0)) {
+        for (Instant end = Instant.now().plusSeconds(5); Instant.now().isBefore(end); ) {
+          assertThat(client.call("MGET", ON_SHARD_0, ON_SHARD_1)).matches(Reply::asksAgain);
+        }
+      }
+      assertThat(cluster.run("status").out()).contains("the disks are from different moments");
+
+      assertThat(recover(cluster).out()).contains("Shard 1 restarts");
+      cluster.killAll();
+      startAll(cluster);
+    }
+  }
+
+  /** The second transaction waits for the first, so that one's decision is in both logs. */
+  private static void setBoth(TestCluster cluster, String value) throws IOException {
+    try (var client = cluster.connect(0)) {
+      for (int time = 0; time < 2; time++) {
+        assertThat(insist(client, "MSET", ON_SHARD_0, value, ON_SHARD_1, value))
+            .isEqualTo(new Reply.Status("OK"));
+      }
     }
   }
 

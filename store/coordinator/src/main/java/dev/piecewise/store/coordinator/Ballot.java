@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Result;
@@ -29,6 +30,9 @@ final class Ballot implements Round {
 
   /** For each part, null until it is heard. */
   private final List<Vote> votes;
+
+  /** Where the yes votes are committed, which the shards cite when they commit. */
+  private final List<Citation> places = new ArrayList<>();
 
   private boolean declined;
   private boolean withdrawn;
@@ -97,6 +101,13 @@ final class Ballot implements Round {
         new Shard.Voted(attempt, slot, tooLarge ? firstFailure() : split.join(votes)));
   }
 
+  @Override
+  public void note(Citation place) {
+    if (writes && votes.size() > 1 && !places.contains(place)) {
+      places.add(place);
+    }
+  }
+
   private boolean hasVoteOn(int slot) {
     int part = split.slots().indexOf(slot);
     return part >= 0 && votes.get(part) != null;
@@ -147,7 +158,9 @@ final class Ballot implements Round {
     if (votes.size() == 1) {
       return;
     }
-    var decide = new Shard.Decide(attempt, commit);
+    var bare = new Shard.Decide(attempt, commit);
+    Shard.Request decide =
+        commit && !places.isEmpty() ? new Shard.CitingDecide(bare, places) : bare;
     for (int part = 0; part < votes.size(); part++) {
       if (!(votes.get(part) instanceof Vote.No)) {
         routes.of(split.slots().get(part)).send(decide, context);

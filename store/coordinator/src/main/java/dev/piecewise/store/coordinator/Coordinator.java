@@ -101,6 +101,10 @@ public final class Coordinator implements Machine<Object> {
   private void hear(Shard.Reply reply, Context context) {
     switch (reply) {
       case Shard.Voted voted -> jobs.hear(voted.attempt(), reply, context);
+      case Shard.CitableVote(var voted, var place) -> {
+        jobs.note(voted.attempt(), place);
+        jobs.hear(voted.attempt(), voted, context);
+      }
       case Shard.Forgotten forgotten -> jobs.hear(forgotten.attempt(), reply, context);
       case Shard.Keys keys -> jobs.hear(keys.attempt(), reply, context);
       case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);

@@ -1,6 +1,7 @@
 package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
@@ -114,6 +115,13 @@ final class Jobs {
     job.roundTicks = 0;
     running.put(attempt.number(), job);
     send(job, calls, context);
+  }
+
+  void note(Attempt attempt, Citation place) {
+    Job job = running.get(attempt.number());
+    if (job != null && job.round.attempt().equals(attempt)) {
+      job.round.note(place);
+    }
   }
 
   void hear(Attempt attempt, Shard.Reply reply, Context context) {

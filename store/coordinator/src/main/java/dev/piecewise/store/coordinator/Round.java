@@ -2,6 +2,7 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -60,6 +61,9 @@ interface Round {
 
   /** Takes a shard's reply, and gives that of the whole round once it is known. */
   Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context);
+
+  /** Takes the place of a yes that it is about to hear. */
+  default void note(Citation place) {}
 
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();

@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Citation;
 import java.util.Comparator;
 import java.util.List;
 
@@ -77,6 +78,13 @@ public final class Handover {
    * @param ownsSlots whether the child has its slots already
    */
   public record Mismatch(Label label, Label taken, boolean ownsSlots) implements Message {}
+
+  /** A last {@link Parcel} or a {@link Receipt}, with all that its receiver then depends on. */
+  public record Citable(Message message, List<Citation> cited) implements Message {
+    public Citable {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /** The child's log has the parcel. Its leader is on this node. */
   public record Receipt(Label label, int node) implements Message {}

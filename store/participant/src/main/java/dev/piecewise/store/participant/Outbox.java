@@ -6,7 +6,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -15,6 +18,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +44,15 @@ final class Outbox {
   private long confirmForReads;
 
   private long bytes;
+
+  /** Where the reign's writes begin in the log, or null if nobody cites this shard. */
+  private Citation start;
+
+  /** What the next write depends on, by shard. */
+  private final Map<Integer, Citation> cited = new TreeMap<>();
+
+  /** What the whole table depends on, and so does a child that takes some of its rows. */
+  private final Map<Integer, Citation> everCited = new TreeMap<>();
 
   private record Letter<M>(Ref<M> to, M message) {
     void send(Context context) {
@@ -84,6 +97,40 @@ final class Outbox {
   void change(Disk.Change change) {
     open.changes.put(RowKeys.of(change), change);
     weigh(Sizes.of(change));
+  }
+
+  void begins(Table.Begins begins) {
+    start = begins.place();
+    begins.cited().forEach(place -> everCited.put(place.shard(), place));
+  }
+
+  /** Notes that the changes from now on may depend on this. */
+  void cite(Citation place) {
+    if (start == null || place.shard() != start.shard()) {
+      cited.merge(place.shard(), place, Citation::orLater);
+      everCited.merge(place.shard(), place, Citation::orLater);
+    }
+  }
+
+  /** Sends a message that is durable now. If another shard may act on it, it says where. */
+  @SuppressWarnings("unchecked") // Each wrapper is of the same interface as what it wraps.
+  <M> void sendCitably(Ref<M> to, M message, Context context) {
+    Object citable =
+        switch (message) {
+          case Object _ when start == null -> message;
+          case Shard.Voted it when it.vote() instanceof Vote.Yes ->
+              new Shard.CitableVote(it, start.after(writesDone));
+          case Fellow.Resolved it when it.stance() == Fellow.Stance.YES ->
+              new Fellow.CitableStance(it, start.after(writesDone));
+          case Handover.Parcel it when it.last() ->
+              new Handover.Citable(
+                  it,
+                  Stream.concat(Stream.of(start.after(writesDone)), everCited.values().stream())
+                      .toList());
+          case Handover.Receipt it -> new Handover.Citable(it, List.of(start.after(writesDone)));
+          default -> message;
+        };
+    context.send(to, (M) citable);
   }
 
   /** The changes that the table has yet to acknowledge, in order. */
@@ -191,6 +238,10 @@ final class Outbox {
   void flush(Context context) {
     Ref<Table.Request> table = context.self(Table.REPLICA);
     if (hasUnsentChanges()) {
+      if (!cited.isEmpty()) {
+        context.send(table, new Table.Cite(reign, List.copyOf(cited.values())));
+        cited.clear();
+      }
       // A committed write proves the reign just as well as a confirmation.
       context.send(table, new Table.Write(reign, ++writesSent, List.copyOf(open.changes.values())));
       open.write = writesSent;
@@ -229,7 +280,7 @@ final class Outbox {
   private void release(Context context) {
     while (!sent.isEmpty() && isDone(sent.getFirst())) {
       Round round = sent.removeFirst();
-      round.letters.forEach(letter -> letter.send(context));
+      round.letters.forEach(letter -> send(letter, context));
       letters -= round.letters.size();
       bytes -= round.bytes;
     }
@@ -240,6 +291,10 @@ final class Outbox {
       answer.letter().send(context);
       bytes -= answer.bytes();
     }
+  }
+
+  private <M> void send(Letter<M> letter, Context context) {
+    sendCitably(letter.to(), letter.message(), context);
   }
 
   private boolean isDone(Round round) {

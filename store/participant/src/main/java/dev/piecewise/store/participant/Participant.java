@@ -188,6 +188,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
+      case Table.Begins begins -> reign.begins(begins);
       case Table.Torn _ -> reign.onTorn();
       case Table.Written written -> reign.written(written.number(), context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);

@@ -82,6 +82,10 @@ final class Reign {
     firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
   }
 
+  void begins(Table.Begins begins) {
+    desk.outbox.begins(begins);
+  }
+
   void onTorn() {
     torn = true;
   }
@@ -145,6 +149,10 @@ final class Reign {
           expireDeadlines(context);
         }
       }
+      case Shard.CitingDecide(var decide, var cited) -> {
+        cited.forEach(desk.outbox::cite);
+        take(decide, context);
+      }
       case Shard.Decide decide -> {
         voting.abandon(decide.attempt());
         decisions.dropResults(decide.attempt(), context);
@@ -185,6 +193,10 @@ final class Reign {
         }
       }
       case Fellow.Resolved resolved -> decisions.heard(resolved, context);
+      case Fellow.CitableStance(var resolved, var place) -> {
+        desk.outbox.cite(place);
+        decisions.heard(resolved, context);
+      }
       case Fellow.Forgotten forgotten -> decisions.heardForgotten(forgotten.attempt(), context);
       case Fellow.Settled settled -> forgetting.heard(settled);
       case Fellow.Rerouted _, Fellow.Relocated _ -> {}
@@ -209,6 +221,17 @@ final class Reign {
   void take(Handover.Message message, Context context) {
     switch (message) {
       case Handover.Receipt receipt -> splitting.take(receipt, context);
+      case Handover.Citable(Handover.Receipt receipt, var cited) -> {
+        // A split that can still be called off must not depend on its child.
+        if (splitting.isEndedBy(receipt)) {
+          cited.forEach(desk.outbox::cite);
+        }
+        splitting.take(receipt, context);
+      }
+      case Handover.Citable(var parcel, var cited) -> {
+        cited.forEach(desk.outbox::cite);
+        take(parcel, context);
+      }
       case Handover.Mismatch mismatch -> splitting.take(mismatch, context);
       case Handover.CheckPosition check -> {
         if (desk.admission.hasRoomToResolve()) {

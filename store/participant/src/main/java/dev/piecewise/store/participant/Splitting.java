@@ -168,6 +168,10 @@ final class Splitting {
     }
   }
 
+  boolean isEndedBy(Handover.Receipt receipt) {
+    return isBequeathing() && courier.label().equals(receipt.label());
+  }
+
   void take(Handover.Receipt receipt, Context context) {
     if (courier != null && courier.take(receipt, context) && isBequeathing()) {
       finish(context);

@@ -101,7 +101,7 @@ final class Telling {
       stirred |= locks.noteTold(ticket);
     }
     if (ticket.told) {
-      context.send(ticket.client, untold.vote());
+      outbox.sendCitably(ticket.client, untold.vote(), context);
     }
     return ticket.told;
   }

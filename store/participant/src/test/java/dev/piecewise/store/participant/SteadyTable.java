@@ -77,6 +77,7 @@ final class SteadyTable implements Machine<Object> {
   public void receive(Object request, Context context) {
     switch (request) {
       case Table.Request stale when stale.reign() != reign -> {}
+      case Table.Cite _ -> {}
       case Table.KeepLead(_, boolean keep) -> leadKept.add(keep);
       case Table.Write _ when stalled -> {}
       case Table.Write write -> {

@@ -84,7 +84,7 @@ public final class Directory implements Machine<Object> {
       case Table.Written _ -> reign.written(context);
       case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
       case Table.MembersChanged changed -> reign.moved(changed.epoch(), context);
-      case Table.Torn _ -> {}
+      case Table.Torn _, Table.Begins _ -> {}
       case Table.Follow _ -> endReign(context);
       case Table.Closing() -> {
         context.send(context.self(Table.REPLICA), new Table.Closed());

@@ -7,6 +7,8 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -201,6 +203,8 @@ public final class Host implements Machine<Object> {
         settle(context);
       }
       case Tenancy.Estranged(int group) -> tenants.dismiss(group, true, context);
+      case Tenancy.Uncorroborated(int group, List<Citation> cited) ->
+          cited.forEach(citation -> askToCorroborate(citation, group, context));
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);
         settle(context);
@@ -294,6 +298,14 @@ public final class Host implements Machine<Object> {
     if (chart.equals(Chart.NONE) && sync.mayTakeTheSeed()) {
       context.mark("founding chart taken");
       adopt(setting.seed(), eras, context);
+    }
+  }
+
+  private void askToCorroborate(Citation citation, int asker, Context context) {
+    var question =
+        new Log.Corroborate(citation, Log.REPLICA.at(context.self().node(), Group.nameOf(asker)));
+    for (int node : chart.group(citation.shard()).map(Group::hosts).orElse(List.of())) {
+      context.send(Log.REPLICA.at(node, Group.nameOf(citation.shard())), question);
     }
   }
 

@@ -51,6 +51,8 @@ public final class Tenant implements Machine<Object> {
         context.send(context.self(Log.REPLICA), new Log.Retire(abandoned));
       }
       case Log.Estranged() -> tellHost(new Tenancy.Estranged(groupOf(context)), context);
+      case Log.Uncorroborated(var cited) ->
+          tellHost(new Tenancy.Uncorroborated(groupOf(context), cited), context);
       case Log.Resumed(List<Origin> origins) -> {
         if (!isShard(context) && !leaving) {
           context.send(context.self(Post.DIRECTORY), new Post.Resumed(origins));

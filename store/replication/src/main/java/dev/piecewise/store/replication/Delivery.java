@@ -4,11 +4,14 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
 final class Delivery {
@@ -134,10 +137,17 @@ final class Delivery {
   }
 
   /** Begins a reign, once the client has applied all that earlier leaders left. */
-  void lead(Context context) {
+  void lead(OptionalInt shard, Context context) {
     if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
       reigning = true;
       tell(new Log.Lead(++reigns), context);
+      if (shard.isPresent()) {
+        Origin origin = log.history().last().orElseThrow();
+        long term = log.lastMark().term();
+        var place =
+            new Citation(shard.getAsInt(), origin.index(), origin.incarnation(), term, applied);
+        tell(new Log.Begins(place, log.cited()), context);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -79,6 +80,9 @@ final class Election {
     await(context);
     if (mayStand()) {
       enter(Phase.POLLING);
+      if (!self.uncorroborated().isEmpty()) {
+        context.send(context.self(Log.OWNER), new Log.Uncorroborated(self.uncorroborated()));
+      }
       tellOthers(ownPoll(), context);
       onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
     }
@@ -232,6 +236,10 @@ final class Election {
     if (!self.isForced() && !witness.origin().map(log.history()::includes).orElse(true)) {
       context.mark("log of another history");
       contradicted = true;
+      return false;
+    }
+    if (witness.node() == self.node() && !self.uncorroborated().isEmpty()) {
+      context.mark("log cites what no shard has corroborated");
       return false;
     }
     inFavour.put(witness.node(), witness);

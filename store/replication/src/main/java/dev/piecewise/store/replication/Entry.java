@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public sealed interface Entry {
    *
    * @param position how many commands there are up to this index
    * @param registrations the latest for each node, in order of node
+   * @param cited see {@link Citations}
    */
   record Mark(
       long index,
@@ -33,10 +35,23 @@ public sealed interface Entry {
       long position,
       Membership members,
       List<Registration> registrations,
-      History history)
+      History history,
+      List<Citation> cited)
       implements Entry {
     public Mark {
       registrations = List.copyOf(registrations);
+      cited = List.copyOf(cited);
+    }
+
+    /** A mark of a log that cites nothing. */
+    Mark(
+        long index,
+        long term,
+        long position,
+        Membership members,
+        List<Registration> registrations,
+        History history) {
+      this(index, term, position, members, registrations, history, List.of());
     }
 
     Point point() {
@@ -53,7 +68,7 @@ public sealed interface Entry {
         }
       }
       all.sort(Comparator.comparing(Registration::node));
-      return new Mark(index, term, position, members, all, history);
+      return new Mark(index, term, position, members, all, history, cited);
     }
 
     /** This mark, as an origin that this replica writes now. */
@@ -66,7 +81,7 @@ public sealed interface Entry {
               context.incarnation(),
               context.clockMillis(),
               forced);
-      return new Mark(index, term, position, members, registrations, history.then(origin));
+      return new Mark(index, term, position, members, registrations, history.then(origin), cited);
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */

@@ -32,8 +32,11 @@ public record History(List<Origin> origins) {
 
   /** An origin from before those that are remembered gets the benefit of the doubt. */
   public boolean includes(Origin origin) {
-    return origins.contains(origin)
-        || (origins.size() == MOST_ORIGINS && origin.index() < origins.getFirst().index());
+    return origins.contains(origin) || hasForgotten(origin.index());
+  }
+
+  boolean hasForgotten(long originIndex) {
+    return origins.size() == MOST_ORIGINS && originIndex < origins.getFirst().index();
   }
 
   /**

@@ -297,7 +297,8 @@ final class Leader {
         log.positionAt(last),
         members,
         log.lastMark().registrations(),
-        log.history());
+        log.history(),
+        log.cited());
   }
 
   private void append(Mark mark, Context context) {

@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Reminder.Plain;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * One replica of a log, at {@link Log#REPLICA} and {@link Raft#PEER}. It is a {@link Leader}, or a
@@ -22,6 +23,7 @@ public final class Replica implements Machine<Object> {
   private final ReplicationSettings settings;
   private final long place;
   private final boolean hasOwner;
+  private final OptionalInt shard;
   private Standing self;
   private StoredLog log;
   private Delivery client;
@@ -44,10 +46,16 @@ public final class Replica implements Machine<Object> {
 
   /** The same, at a {@linkplain Witness#place place} that a copy of its disk would not have. */
   public Replica(ReplicationSettings settings, long place) {
-    this(settings, place, true);
+    this(settings, place, true, OptionalInt.empty());
   }
 
-  private Replica(ReplicationSettings settings, long place, boolean hasOwner) {
+  /** The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. */
+  public Replica(ReplicationSettings settings, long place, int shard) {
+    this(settings, place, true, OptionalInt.of(shard));
+  }
+
+  private Replica(ReplicationSettings settings, long place, boolean hasOwner, OptionalInt shard) {
+    this.shard = shard;
     this.settings = settings;
     this.place = place;
     this.hasOwner = hasOwner;
@@ -55,7 +63,7 @@ public final class Replica implements Machine<Object> {
 
   /** A replica with no owner. Every damaged disk then counts, even that of a former member. */
   public static Replica withoutOwner(ReplicationSettings settings) {
-    return new Replica(settings, StoredLog.ANYWHERE, false);
+    return new Replica(settings, StoredLog.ANYWHERE, false, OptionalInt.empty());
   }
 
   /** Until it has, it knows nothing, and the other accessors must not be called. */
@@ -75,6 +83,7 @@ public final class Replica implements Machine<Object> {
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
+        leader == null && follower == null && !self.uncorroborated().isEmpty(),
         !client.isWhole(),
         restart != null,
         log.members(),
@@ -208,6 +217,16 @@ public final class Replica implements Machine<Object> {
       case Log.Listed listing -> {
         self.becomeListed(listing);
         onStandingChanged(context);
+      }
+      case Log.Corroborate(var citation, var asker) -> {
+        if (log.members().includes(self.node()) && log.corroborates(citation)) {
+          context.send(asker, new Log.Corroborated(citation));
+        }
+      }
+      case Log.Corroborated(var citation) -> {
+        if (self.onCorroborated(citation)) {
+          onStandingChanged(context);
+        }
       }
       case Log.ForceRestart force -> {
         boolean leaderless = leader == null && follower == null;
@@ -420,7 +439,7 @@ public final class Replica implements Machine<Object> {
       handOverTo(leader.heir(), context);
     }
     if (leader != null && leader.isEstablished()) {
-      client.lead(context);
+      client.lead(shard, context);
     }
     if (leader != null || follower != null) {
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);

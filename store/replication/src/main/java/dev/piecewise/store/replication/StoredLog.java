@@ -3,6 +3,8 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ final class StoredLog {
   private final List<Entry> recent = new ArrayList<>();
 
   private final EntrySizes sizes;
+  private final Citations citations;
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -78,6 +81,7 @@ final class StoredLog {
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
+    citations = new Citations(disk);
     floor = (Point) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
@@ -176,7 +180,9 @@ final class StoredLog {
    * the votes of this node, which may be given a replica again.
    */
   void erase(boolean abandoned, Disk disk) {
-    disk.write(
+    var changes = new ArrayList<Disk.Change>();
+    citations.clear(changes);
+    changes.addAll(
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
@@ -185,6 +191,7 @@ final class StoredLog {
             new Disk.Delete(REFILLING),
             new Disk.Delete(ForcedRestart.TARGET),
             abandoned ? new Disk.Delete(FLOOR) : new Disk.Put(FLOOR, furthest())));
+    disk.write(changes);
   }
 
   /**
@@ -215,6 +222,34 @@ final class StoredLog {
 
   History committedHistory() {
     return history().committed(base.index(), positionAt(last));
+  }
+
+  List<Citation> cited() {
+    return citations.all();
+  }
+
+  /**
+   * Whether this log reached a place of its shard's, before it next went on from disks alone. An
+   * operator who has forced a restart since has given up whatever it lacks.
+   */
+  boolean corroborates(Citation place) {
+    List<Origin> origins = history().origins();
+    if (origins.stream().anyMatch(it -> it.forced() && it.position() >= place.position())
+        || history().hasForgotten(place.originIndex())) {
+      return true;
+    }
+    for (int i = 0; i < origins.size(); i++) {
+      if (origins.get(i).index() == place.originIndex()
+          && origins.get(i).incarnation() == place.originName()) {
+        boolean isLast = i == origins.size() - 1;
+        long end = isLast ? last : origins.get(i + 1).index() - 1;
+        long reached = isLast ? positionAt(last) : origins.get(i + 1).position();
+        // The tail of an earlier term may be long enough, and hold other commands.
+        return reached >= place.position()
+            && markAt(Math.max(end, base.index())).term() >= place.term();
+      }
+    }
+    return false;
   }
 
   EntrySizes sizes() {
@@ -286,6 +321,7 @@ final class StoredLog {
       last++;
       recent.add(entry);
       sizes.append(last, entry, changes);
+      citations.append(entry, changes);
       switch (entry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Mark mark -> {
@@ -347,7 +383,8 @@ final class StoredLog {
             position,
             before.members(),
             before.registrations(),
-            before.history());
+            before.history(),
+            cited());
     rebase(summary, new ArrayList<>(), disk);
   }
 
@@ -358,6 +395,7 @@ final class StoredLog {
     last = base.index();
     commit = last;
     recent.clear();
+    citations.append(base, changes);
     rebase(base, changes, disk);
   }
 

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +32,11 @@ final class DrivenGroup {
   record Backup(Map<Bytes, Object> rows, List<Object> applied) {}
 
   long clockMillis;
+
+  /** The group that its commands cite, if any. */
+  DrivenGroup cited;
+
+  private DrivenGroup asker;
 
   /** The first node leads. */
   DrivenGroup() {
@@ -92,6 +98,7 @@ final class DrivenGroup {
     int commandsRead;
     int fetches;
     boolean estranged;
+    Citation begun;
 
     private final int id;
     private final Set<Object> timers = new HashSet<>();
@@ -108,7 +115,7 @@ final class DrivenGroup {
     void boot() {
       timers.clear();
       incarnation++;
-      replica = new Replica(ReplicationSettings.standard(), place);
+      replica = new Replica(ReplicationSettings.standard(), place, 0);
       replica.start(this);
       replica.receive(new Log.Listed(0, ALL), this);
       replica.receive(
@@ -164,6 +171,17 @@ final class DrivenGroup {
       }
     }
 
+    private void hear(Log.Request request) {
+      replica.receive(request, this);
+    }
+
+    private void askToCorroborate(Citation citation) {
+      cited.asker = DrivenGroup.this;
+      cited.nodes.stream()
+          .filter(node -> !node.cutOff)
+          .forEach(node -> node.hear(new Log.Corroborate(citation, Log.REPLICA.at(id))));
+    }
+
     ReplicaStatus status() {
       return replica.status();
     }
@@ -177,6 +195,10 @@ final class DrivenGroup {
       Node receiver = nodes.get(to.node());
       switch (message) {
         case Log.Lead lead -> reign = lead.reign();
+        case Log.Begins begins -> begun = begins.place();
+        case Log.Uncorroborated(var places) -> places.forEach(this::askToCorroborate);
+        case Log.Corroborated answer ->
+            asker.work.add(() -> asker.nodes.get(to.node()).hear(answer));
         case Log.Fetch _ -> fetches++;
         case Log.Estranged _ -> estranged = true;
         case Log.Apply(long at, Object command) -> {

@@ -1,6 +1,7 @@
 package dev.piecewise.store.table;
 
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Sizes;
 import java.util.List;
@@ -12,14 +13,18 @@ import java.util.List;
  * @param changes immutable, and not copied here: a {@linkplain Disk#pack packed} list stays packed
  * @param stamp names the reign that proposed it
  */
-public record Batch(List<Disk.Change> changes, int sizeBytes, long stamp)
-    implements Log.Sized, Log.Stamped {
+public record Batch(List<Disk.Change> changes, int sizeBytes, long stamp, List<Citation> cited)
+    implements Log.Sized, Log.Stamped, Log.Citing {
+  public Batch(List<Disk.Change> changes, int sizeBytes, long stamp) {
+    this(changes, sizeBytes, stamp, List.of());
+  }
+
   public Batch(List<Disk.Change> changes) {
     this(List.copyOf(changes), sizeOf(changes), Log.NO_STAMP);
   }
 
-  static Batch packed(List<Disk.Change> changes, long stamp, Disk disk) {
-    return new Batch(disk.pack(changes), sizeOf(changes), stamp);
+  static Batch packed(List<Disk.Change> changes, long stamp, List<Citation> cited, Disk disk) {
+    return new Batch(disk.pack(changes), sizeOf(changes), stamp, cited);
   }
 
   private static int sizeOf(List<Disk.Change> changes) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class Reign {
   private long written;
   private Table.ChangeMembers wanted;
 
+  /** What the next write cites. */
+  private List<Citation> cited = List.of();
+
   /** No longer than the client's window of unanswered queries, and empty once proven. */
   private final List<Table.Query> waiting = new ArrayList<>();
 
@@ -47,8 +51,12 @@ final class Reign {
     switch (request) {
       case Table.Write write -> {
         Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
-        ask(new Log.Propose(number, Batch.packed(write.changes(), stamp, context.disk())), context);
+        ask(
+            new Log.Propose(number, Batch.packed(write.changes(), stamp, cited, context.disk())),
+            context);
+        cited = List.of();
       }
+      case Table.Cite cite -> cited = cite.cited();
       case Table.Query query when proven -> answer(query, table, context);
       case Table.Query query -> waiting.add(query);
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.log;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import java.util.List;
 
 /**
@@ -53,6 +54,17 @@ public final class Log {
   public interface Stamped {
     long stamp();
   }
+
+  /** A command that depends on what other logs have committed. */
+  public interface Citing {
+    List<Citation> cited();
+  }
+
+  /**
+   * A message about {@link Citation citations}. They matter only once the disks of two logs have
+   * gone back to different moments, which is beyond the models' faults, so no model speaks of them.
+   */
+  public sealed interface AboutCitations {}
 
   public static long stampOf(Object command) {
     return command instanceof Stamped stamped ? stamped.stamp() : NO_STAMP;
@@ -167,6 +179,13 @@ public final class Log {
     }
   }
 
+  /** From the host of another log's replica. Answered only by a member that holds that place. */
+  public record Corroborate(Citation citation, Ref<Request> asker)
+      implements Request, AboutCitations {}
+
+  /** Answers {@link Corroborate}. */
+  public record Corroborated(Citation citation) implements Request, AboutCitations {}
+
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
 
@@ -189,6 +208,13 @@ public final class Log {
     }
   }
 
+  /** The replica cannot be elected until the logs that it cites have corroborated these. */
+  public record Uncorroborated(List<Citation> cited) implements ToOwner, AboutCitations {
+    public Uncorroborated {
+      cited = List.copyOf(cited);
+    }
+  }
+
   /** From a replica to its client. */
   public sealed interface Notice {}
 
@@ -200,6 +226,13 @@ public final class Log {
 
   /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
   public record Lead(long reign) implements Notice {}
+
+  /** Follows a {@link Lead}: the place after which its proposals go, and what the log cites. */
+  public record Begins(Citation place, List<Citation> cited) implements Notice, AboutCitations {
+    public Begins {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /**
    * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -53,6 +54,13 @@ public final class Tenancy {
 
   /** The group's leader has found that this replica is of an abandoned history. */
   public record Estranged(int group) implements ToLandlord {}
+
+  /** The replica waits for the shards that it cites to corroborate these. */
+  public record Uncorroborated(int group, List<Citation> cited) implements ToLandlord {
+    public Uncorroborated {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /** The replica is durably erased and its machines have stopped, so they may be made anew. */
   public record Left(int group) implements ToLandlord {}

@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -48,6 +49,9 @@ public final class Fellow {
 
   /** Answers a {@link Resolve}. */
   public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}
+
+  /** A yes, with a place in its shard's log at which it is committed. */
+  public record CitableStance(Resolved resolved, Citation place) implements Message {}
 
   /**
    * Answers a {@link Resolve} whose vote has been garbage collected. It decides nothing. Either the

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -69,6 +70,13 @@ public final class Shard {
    */
   public record Decide(Attempt attempt, boolean commit) implements Request {}
 
+  /** A decision to commit, with the places at which the other parts' votes are committed. */
+  public record CitingDecide(Decide decide, List<Citation> cited) implements Request {
+    public CitingDecide {
+      cited = List.copyOf(cited);
+    }
+  }
+
   /**
    * Asks what the vote on a part would be, at some moment between this request and its {@link
    * Voted}. Nothing is written, logged or held. This serves reads within one shard, and with a
@@ -109,6 +117,9 @@ public final class Shard {
 
   /** The vote on the part that {@code slot} names. */
   public record Voted(Attempt attempt, int slot, Vote vote) implements Reply {}
+
+  /** A yes, with a place in its shard's log at which it is committed. */
+  public record CitableVote(Voted voted, Citation place) implements Reply {}
 
   /**
    * The vote cannot be repeated, and the attempt may have committed, or may yet. Either it is so

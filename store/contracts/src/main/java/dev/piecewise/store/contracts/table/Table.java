@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.Citation;
 import java.util.List;
 
 /**
@@ -53,6 +54,13 @@ public final class Table {
   public record Write(long reign, long number, List<Disk.Change> changes) implements Request {
     public Write {
       changes = List.copyOf(changes);
+    }
+  }
+
+  /** The reign's next {@link Write} depends on these places in other shards' logs. */
+  public record Cite(long reign, List<Citation> cited) implements Request {
+    public Cite {
+      cited = List.copyOf(cited);
     }
   }
 
@@ -131,6 +139,18 @@ public final class Table {
    * not caught up with a copy. Each row was then committed, but not all at one time.
    */
   public record Torn(long reign) implements Reply {}
+
+  /**
+   * Comes before a reign's first answer, if other shards may cite this one. Write number {@code n}
+   * commits {@code n} commands {@linkplain Citation#after after} this place.
+   *
+   * @param cited what the table depends on so far
+   */
+  public record Begins(Citation place, List<Citation> cited) implements Reply {
+    public Begins {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /**
    * The reign, if there was one, has ended. Sent again whenever the hint changes.

@@ -8,6 +8,8 @@ import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.record.Recorded;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.table.Batch;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -53,7 +55,7 @@ final class Router {
     }
     var face = next.machine().face();
     if (!face.equals(Log.REPLICA)) {
-      return sink.test(stack.client, entry(next, next.message()));
+      return sink.test(stack.client, entry(next, withoutCitations(next.message())));
     }
     boolean more = sink.test(stack.log, entry(next, withDigest(next.message())));
     if (next.message() instanceof Log.Apply(long position, Batch batch)
@@ -81,6 +83,15 @@ final class Router {
       // Its followers have said so.
     }
     return stack;
+  }
+
+  private static Object withoutCitations(Object message) {
+    return switch (message) {
+      case Shard.CitableVote it -> it.voted();
+      case Shard.CitingDecide it -> it.decide();
+      case Fellow.CitableStance it -> it.resolved();
+      case null, default -> message;
+    };
   }
 
   /** A log does not look into its commands, so its model can keep something smaller. */

@@ -188,6 +188,8 @@ final class Admin implements AutoCloseable {
       return log.copied() ? State.COPIED_LOG : State.NO_LOG;
     } else if (isOld) {
       return State.OLD_LOG;
+    } else if (log.uncorroborated()) {
+      return State.UNCORROBORATED;
     }
     return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;
   }

@@ -74,6 +74,8 @@ public record NodeReport(
       COPIED_LOG,
       /** Its own table, or the topology, shows that its log lacks a commit. */
       OLD_LOG,
+      /** Its log cites a write of another shard, which no member of that has been heard to hold. */
+      UNCORROBORATED,
       /** It has started on a log that may be an old one, and no leader has yet cleared it. */
       RESTARTED,
       /** It is copying another replica's table, or needs to. */

@@ -123,9 +123,10 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
   }
 
   private static boolean crossesLog(Object message) {
-    return message instanceof Log.Request
-        || message instanceof Log.Notice
-        || message instanceof Log.Erased;
+    return !(message instanceof Log.AboutCitations)
+        && (message instanceof Log.Request
+            || message instanceof Log.Notice
+            || message instanceof Log.Erased);
   }
 
   /** The start and end of a reign are there to tell which requests have been dropped. */

@@ -108,7 +108,10 @@ final class Wiring {
     return List.of(
         bind(
                 Replication.INTERFACES,
-                self -> new Replica(log.staggered(Group.idOf(self.name())), place.getAsLong()))
+                self -> {
+                  int group = Group.idOf(self.name());
+                  return new Replica(log.staggered(group), place.getAsLong(), group);
+                })
             .drawingOn(
                 Map.of(
                     Replication.KEPT_LOG, memory.keptLog, Replication.REPLAY_MEMORY, memory.replay))
@@ -133,7 +136,12 @@ final class Wiring {
                     memory.results))
             .countingMail(
                 memory.shards,
-                mail -> mail instanceof Shard.Voted voted ? voted.vote().resultBytes() : 0),
+                mail ->
+                    switch (mail) {
+                      case Shard.Voted voted -> voted.vote().resultBytes();
+                      case Shard.CitableVote(var voted, _) -> voted.vote().resultBytes();
+                      default -> 0;
+                    }),
         bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
             .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),

@@ -155,6 +155,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       case Log.Confirmed(_, long id) -> client.confirmed = id;
       case Log.Closing _ -> throw new UnexpectedInput("a log closes only when it is retired");
       case Log.SkipTo _ -> throw new UnexpectedInput("a log skips only when it is forced to");
+      case Log.Begins _ -> {}
       case Log.Fetch fetch -> client.fetch = fetch;
       case Log.MembersChanged(_, var members, _) -> {
         if (members.equals(client.wanted)) {

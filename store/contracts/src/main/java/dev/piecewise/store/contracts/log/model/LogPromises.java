@@ -59,7 +59,7 @@ public final class LogPromises implements Monitor {
       }
       case Log.Confirmed(_, long id) ->
           Require.that(id < stream.firstStale, "a confirmed reign has missed no command");
-      case Log.Fetch _, Log.SkipTo _, Log.MembersChanged _, Log.Closing _ -> {}
+      case Log.Fetch _, Log.SkipTo _, Log.MembersChanged _, Log.Closing _, Log.Begins _ -> {}
     }
   }
 

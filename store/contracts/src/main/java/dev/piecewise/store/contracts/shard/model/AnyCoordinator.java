@@ -106,6 +106,7 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
       case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), Stance.of(voted.vote()));
       case Shard.Forgotten forgotten -> heard(forgotten.attempt(), forgotten.slot(), null);
       case Shard.Keys keys -> heard(keys.attempt(), null, null);
+      case Shard.CitableVote it -> receive(it.voted(), context);
       case Shard.Counted counted -> heard(counted.attempt(), null, null);
       case Shard.Rerouted(ShardMap.Range route) -> map = map.with(route);
       case Shard.Hint _ -> {}

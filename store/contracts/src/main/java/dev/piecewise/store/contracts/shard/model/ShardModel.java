@@ -10,6 +10,7 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.Shelf;
 import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -221,6 +222,7 @@ public final class ShardModel implements SharedModel<Object> {
           survey(member, scan.attempt(), scan, Cursors.slotOf(scan.cursor()), scan.client());
       case Shard.Count count ->
           survey(member, count.attempt(), count, count.slot(), count.client());
+      case Shard.CitingDecide _ -> throw new UnexpectedInput("the model gives no place to cite");
       case Shard.Probe(var client) -> hints.owe(client, new Shard.Leader(member.shard, node, node));
     }
   }
@@ -240,6 +242,7 @@ public final class ShardModel implements SharedModel<Object> {
         take(resolve, member);
         ballot(new PartName(resolve.attempt(), resolve.slot())).appealed = slots;
       }
+      case Fellow.CitableStance _ -> throw new UnexpectedInput("the model gives no place to cite");
       case Fellow.Canvass canvass -> {
         serves(member, IntStream.of(canvass.slot()), canvass.asker());
         watermarks.saw(canvass.below());

@@ -83,6 +83,7 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
       case Table.Follow _, Table.Closing _ -> tenures.remove(node);
       case Table.Written written -> tenures.get(node).written = written.number();
       case Table.Confirmed confirmed -> tenures.get(node).confirmed = confirmed.number();
+      case Table.Begins _ -> {}
       case Table.Torn _ -> throw new UnexpectedInput("a table is torn only by a forced restart");
       case Table.Rows _ -> tenures.get(node).openQueries--;
       case Table.MembersChanged _ -> tenures.get(node).changingMembers = false;

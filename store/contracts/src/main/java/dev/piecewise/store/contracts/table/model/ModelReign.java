@@ -60,7 +60,7 @@ final class ModelReign {
       case Table.Confirm confirm -> keepIf(isNewest(), confirms, confirm);
       case Table.Query query -> keepIf(standing != Standing.FALSE_START, queries, query);
       case Table.ChangeMembers latest -> change = latest;
-      case Table.KeepLead _ -> {}
+      case Table.KeepLead _, Table.Cite _ -> {}
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
     }
   }

@@ -46,7 +46,11 @@ public final class OneReignAtATime implements Monitor {
       switch (request) {
         case Table.Write write -> claim.timelyWrite = write.number();
         case Table.Confirm confirm -> claim.timelyConfirm = confirm.number();
-        case Table.Query _, Table.ChangeMembers _, Table.KeepLead _, Table.Closed _ -> {}
+        case Table.Query _,
+            Table.ChangeMembers _,
+            Table.KeepLead _,
+            Table.Cite _,
+            Table.Closed _ -> {}
       }
     }
   }
@@ -69,7 +73,7 @@ public final class OneReignAtATime implements Monitor {
             confirmed.number() <= claim.timelyConfirm, "a superseded reign is not confirmed");
       }
       case Table.Rows rows -> answered(claim, rows.reign());
-      case Table.MembersChanged _, Table.Torn _, Table.Closing _ -> {}
+      case Table.MembersChanged _, Table.Torn _, Table.Begins _, Table.Closing _ -> {}
     }
   }
 

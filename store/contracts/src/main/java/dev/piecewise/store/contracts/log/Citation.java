@@ -1,0 +1,21 @@
+package dev.piecewise.store.contracts.log;
+
+/**
+ * A committed place in a shard's log, on which a command of another log depends. A log does not go
+ * on from disks alone until a member of each shard that it cites has been heard to hold that place.
+ * So disks that went back to different moments cannot serve half of a transaction.
+ *
+ * @param originIndex the index of the last {@link Origin} before that place
+ * @param originName that origin's incarnation
+ * @param term one that had committed an entry, and everything up to the position
+ */
+public record Citation(int shard, long originIndex, long originName, long term, long position) {
+  public Citation after(long commands) {
+    return new Citation(shard, originIndex, originName, term, position + commands);
+  }
+
+  /** Of two citations of one shard, the one that stands for both. */
+  public Citation orLater(Citation other) {
+    return other.term > term || (other.term == term && other.position > position) ? other : this;
+  }
+}

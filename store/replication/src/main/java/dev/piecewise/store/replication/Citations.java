@@ -1,0 +1,55 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The latest {@link Citation} of each shard in a log, stored with the entries that make it.
+ *
+ * <p>What an overwritten entry cited may be of an abandoned history. Another leader's mark follows
+ * any overwriting, so each mark restates all that its log cites.
+ */
+final class Citations {
+  private static final Bytes ROWS = Bytes.of("q");
+  private static final Bytes END = Bytes.of("r");
+
+  private final TreeMap<Integer, Citation> latest = new TreeMap<>();
+
+  Citations(Disk disk) {
+    for (var row : disk.scan(ROWS, END, Integer.MAX_VALUE)) {
+      var citation = (Citation) row.value();
+      latest.put(citation.shard(), citation);
+    }
+  }
+
+  List<Citation> all() {
+    return List.copyOf(latest.values());
+  }
+
+  void append(Entry entry, List<Disk.Change> changes) {
+    if (entry instanceof Entry.Command(Log.Citing command)) {
+      add(command.cited(), changes);
+    } else if (entry instanceof Entry.Mark mark && !mark.cited().equals(all())) {
+      clear(changes);
+      add(mark.cited(), changes);
+    }
+  }
+
+  void clear(List<Disk.Change> changes) {
+    if (!latest.isEmpty()) {
+      latest.clear();
+      changes.add(new Disk.DeleteRange(ROWS, END));
+    }
+  }
+
+  private void add(List<Citation> cited, List<Disk.Change> changes) {
+    for (Citation citation : cited) {
+      Citation later = latest.merge(citation.shard(), citation, Citation::orLater);
+      changes.add(new Disk.Put(ROWS.concat(Bytes.ofLong(later.shard())), later));
+    }
+  }
+}

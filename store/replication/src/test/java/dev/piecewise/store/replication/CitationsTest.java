@@ -1,0 +1,121 @@
+package dev.piecewise.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.replication.DrivenGroup.Backup;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One group commits what another has voted for. Then their disks go back to different moments. */
+class CitationsTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  private record Commit(List<Citation> cited) implements Log.Citing {}
+
+  private final DrivenGroup voter = new DrivenGroup();
+  private final DrivenGroup citer = new DrivenGroup();
+  private List<Backup> beforeTheVote;
+
+  @BeforeEach
+  void commitAcrossBoth() {
+    citer.cited = voter;
+    write(voter, "earlier", 1);
+    beforeTheVote = backUp(voter);
+    voter.node(2).cutOff = true;
+    voter.node(0).propose("vote", 1);
+    write(citer, new Commit(List.of(voter.node(0).begun.after(2))), 1);
+  }
+
+  @Test
+  void aPowerCutNeedsOnlyOneReplicaThatHoldsTheVote() {
+    ALL.forEach(id -> voter.node(id).boot());
+    voter.node(0).cutOff = true;
+    citer.restartAll();
+    assertThat(citer.leader()).isPresent();
+  }
+
+  @Test
+  void laterRestartsAndOneOldDiskStopNothing() {
+    voter.node(2).cutOff = false;
+    voter.node(0).restore(beforeTheVote.getFirst());
+    voter.restartAll();
+    write(voter, "later", 3);
+    voter.restartAll();
+    citer.restartAll();
+    assertThat(citer.leader()).isPresent();
+  }
+
+  @Test
+  void aLogDoesNotGoOnIfTheVoteIsLost() {
+    putTheVoterBack();
+    citer.restartAll();
+    assertThat(citer.leader()).isEmpty();
+    assertThat(citer.node(0).status().uncorroborated()).isTrue();
+  }
+
+  @Test
+  void norIfOtherCommandsHaveSinceTakenItsPosition() {
+    putTheVoterBack();
+    write(voter, "other", 3);
+    citer.restartAll();
+    assertThat(citer.leader()).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatWasRefilledCitesWhatItsLeaderHasForgotten() {
+    write(citer, "later", 3);
+    assertThat(citer.node(0).status().forgotten()).isPositive();
+    citer.node(1).bootEmpty();
+    citer.run();
+    citer.node(1).finishCopyAt(4);
+    citer.run();
+    putTheVoterBack();
+    ALL.forEach(id -> citer.node(id).boot());
+    assertThat(ALL).allMatch(id -> citer.node(id).status().uncorroborated());
+  }
+
+  @Test
+  void aGroupThatKeptRunningIsNotHeldToItsCitations() {
+    putTheVoterBack();
+    citer.node(0).boot();
+    citer.run();
+    assertThat(citer.leader()).isPresent();
+  }
+
+  @Test
+  void aCitationOfAnAbandonedHistoryGoesWithItsEntry() {
+    List<Backup> monday = backUp(citer);
+    citer.node(1).cutOff = true;
+    citer.node(2).cutOff = true;
+    citer.node(0).propose(new Commit(List.of(voter.node(0).begun.after(100))), 1);
+    Backup tuesday = citer.node(0).backUp();
+    for (int id : ALL) {
+      citer.node(id).cutOff = false;
+      citer.node(id).restore(monday.get(id));
+    }
+    citer.restartAll();
+    citer.node(0).restore(tuesday);
+    citer.node(0).boot();
+    citer.run();
+    citer.restartAll();
+    assertThat(citer.leader()).isPresent();
+  }
+
+  private void putTheVoterBack() {
+    voter.node(2).cutOff = false;
+    ALL.forEach(id -> voter.node(id).restore(beforeTheVote.get(id)));
+    voter.restartAll();
+  }
+
+  private static void write(DrivenGroup group, Object command, int times) {
+    group.leader().orElseThrow().propose(command, times);
+    group.run();
+  }
+
+  private static List<Backup> backUp(DrivenGroup group) {
+    return ALL.stream().map(id -> group.node(id).backUp()).toList();
+  }
+}
