@@ -146,7 +146,7 @@ final class ForcedRecovery {
               + " different histories");
     }
     List<SurvivingReplicas> leaderless =
-        newest.groups().stream().map(this::survivorsOf).filter(it -> !it.isServing()).toList();
+        survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
     trackElections(leaderless);
     leaderless.forEach(this::requireOneHistory);
     if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == Group.DIRECTORY) {
@@ -253,6 +253,15 @@ final class ForcedRecovery {
         .anyMatch(log -> log.leading() && !log.voters().containsAll(directory.nodes()));
   }
 
+  private List<SurvivingReplicas> survivorsIn(RecoveryState newest) {
+    List<SurvivingReplicas> all = newest.groups().stream().map(this::survivorsOf).toList();
+    List<Integer> missed = all.stream().flatMap(it -> it.awaited().stream()).toList();
+    return all.stream()
+        .map(
+            it -> new SurvivingReplicas(it.group(), it.logs(), missed.contains(it.group().group())))
+        .toList();
+  }
+
   private SurvivingReplicas survivorsOf(GroupHosts group) {
     return new SurvivingReplicas(
         group,
@@ -319,12 +328,23 @@ final class ForcedRecovery {
   /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */
   private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest) {
     List<SurvivingReplicas> intact =
-        leaderless.stream().filter(shard -> shard.loss() == Loss.NONE_EXPECTED).toList();
+        leaderless.stream()
+            .filter(shard -> shard.loss() == Loss.NONE_EXPECTED && shard.awaited().isEmpty())
+            .toList();
+    // A shard that waits for one of these may go on by itself once that one has been forced.
+    List<Integer> first =
+        leaderless.stream()
+            .filter(it -> it.awaited().isEmpty())
+            .map(it -> it.group().group())
+            .toList();
+    leaderless.stream()
+        .filter(shard -> shard.awaited().stream().anyMatch(first::contains))
+        .forEach(shard -> leaderlessSince.remove(shard.group().group()));
     if (!intact.isEmpty()) {
       intact.stream().filter(this::isDue).forEach(this::force);
     } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
       List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
-      List<SurvivingReplicas> all = newest.groups().stream().map(this::survivorsOf).toList();
+      List<SurvivingReplicas> all = survivorsIn(newest);
       if (due.isEmpty() || losses.areListed(all)) {
         due.forEach(this::force);
       } else {

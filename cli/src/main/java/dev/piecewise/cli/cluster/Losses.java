@@ -102,7 +102,7 @@ final class Losses {
   private record Source(int shard, int node, long after, long upTo) {}
 
   /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
-  private record Damaged(int shard, Span slots, Optional<Source> source) {}
+  private record Damaged(int shard, Span slots, Optional<Source> source, boolean serving) {}
 
   /** What a damaged shard will still have. */
   private record Kept(long forgottenBelow, Set<Stretch> thinned, Set<Attempt> votes) {
@@ -177,7 +177,9 @@ final class Losses {
     void take(int shard, Sign sign) {
       Attempt attempt = sign.attempt();
       if (sign.kind() == Kind.NO) {
-        refused.add(attempt);
+        if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && it.serving())) {
+          refused.add(attempt);
+        }
         return;
       }
       List<Integer> lostOn =
@@ -206,7 +208,13 @@ final class Losses {
 
   private Kept keptBy(Damaged shard) {
     var votes = new HashSet<Attempt>();
-    Consumer<Sign> reader = sign -> votes.add(sign.attempt());
+    Consumer<Sign> reader =
+        sign -> {
+          // A shard that serves may have refused an attempt since it lost its yes.
+          if (sign.kind() != Kind.NO || !shard.serving()) {
+            votes.add(sign.attempt());
+          }
+        };
     var thinned = new HashSet<Stretch>();
     long forgottenBelow =
         shard.source().map(it -> read(it, 0, Remains.FROM_VOTES, thinned, reader)).orElse(0L);
@@ -250,12 +258,13 @@ final class Losses {
                 new Damaged(
                     it.group().group(),
                     it.group().slots(),
-                    sourceOf(it).filter(_ -> it.loss() == Loss.LATEST_WRITES)))
+                    sourceOf(it).filter(_ -> it.loss() == Loss.LATEST_WRITES),
+                    it.isServing()))
         .toList();
   }
 
   private static boolean isDamaged(SurvivingReplicas shard) {
-    return !shard.isServing() && shard.loss() != Loss.NONE_EXPECTED;
+    return shard.missed() || (!shard.isServing() && shard.loss() != Loss.NONE_EXPECTED);
   }
 
   /**

@@ -8,10 +8,23 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
-/** The replicas of one group on the nodes that are not lost, and what can be made of them. */
-record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
+/**
+ * The replicas of one group on the nodes that are not lost, and what can be made of them.
+ *
+ * @param missed whether another shard depends on a write that none of them has shown to have
+ */
+record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed) {
   private static final Comparator<ReplicaLog> BY_LOG =
       Comparator.comparing(ReplicaLog::lastTerm).thenComparing(ReplicaLog::lastIndex);
+
+  SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
+    this(group, logs, false);
+  }
+
+  /** The shards that must corroborate its best log before that can be elected. */
+  List<Integer> awaited() {
+    return isServing() ? List.of() : best().map(ReplicaLog::uncorroborated).orElse(List.of());
+  }
 
   boolean isServing() {
     return logs.stream().anyMatch(ReplicaLog::leading);
@@ -135,7 +148,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
   ForcedRecovery.Loss loss() {
     if (best().filter(SurvivingReplicas::isTorn).isPresent()) {
       return ForcedRecovery.Loss.PARTS_OF_WRITES;
-    } else if (!hasLostItsTables()
+    } else if (!missed
+        && !hasLostItsTables()
         && isMajority(
             log -> log.whole() && !isTorn(log) && !log.incomplete() && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;

@@ -168,6 +168,7 @@ class LossesTest {
                 0,
                 0,
                 History.NONE,
-                null)));
+                null,
+                List.of())));
   }
 }

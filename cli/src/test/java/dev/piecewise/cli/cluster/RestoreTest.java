@@ -86,7 +86,8 @@ class RestoreTest {
       }
       assertThat(cluster.run("status").out()).contains("the disks are from different moments");
 
-      assertThat(recover(cluster).out()).contains("Shard 1 restarts");
+      assertThat(recover(cluster).out())
+          .contains("Shard 1 restarts", "half applied, since shards [0] have lost their parts");
       cluster.killAll();
       startAll(cluster);
     }

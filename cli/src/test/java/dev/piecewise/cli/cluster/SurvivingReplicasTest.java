@@ -54,7 +54,8 @@ class SurvivingReplicasTest {
             7,
             20,
             History.NONE,
-            null);
+            null,
+            List.of());
     var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
@@ -88,7 +89,8 @@ class SurvivingReplicasTest {
             3,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
     var table =
         new ReplicaLog(
             0,
@@ -109,7 +111,8 @@ class SurvivingReplicasTest {
             5,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
 
     assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
@@ -137,7 +140,8 @@ class SurvivingReplicasTest {
             5,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
 
     assertThat(
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
@@ -173,6 +177,7 @@ class SurvivingReplicasTest {
         5,
         0,
         History.NONE,
-        null);
+        null,
+        List.of());
   }
 }

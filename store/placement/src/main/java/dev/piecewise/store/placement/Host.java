@@ -205,6 +205,13 @@ public final class Host implements Machine<Object> {
       case Tenancy.Estranged(int group) -> tenants.dismiss(group, true, context);
       case Tenancy.Uncorroborated(int group, List<Citation> cited) ->
           cited.forEach(citation -> askToCorroborate(citation, group, context));
+      case Post.Corroborate(Citation citation, int node, int group) -> {
+        if (tenants.staying().contains(citation.shard())) {
+          context.send(
+              Log.REPLICA.at(context.self().node(), Group.nameOf(citation.shard())),
+              new Log.Corroborate(citation, node, Group.nameOf(group)));
+        }
+      }
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);
         settle(context);
@@ -302,10 +309,9 @@ public final class Host implements Machine<Object> {
   }
 
   private void askToCorroborate(Citation citation, int asker, Context context) {
-    var question =
-        new Log.Corroborate(citation, Log.REPLICA.at(context.self().node(), Group.nameOf(asker)));
+    var question = new Post.Corroborate(citation, context.self().node(), asker);
     for (int node : chart.group(citation.shard()).map(Group::hosts).orElse(List.of())) {
-      context.send(Log.REPLICA.at(node, Group.nameOf(citation.shard())), question);
+      context.send(Post.HOST.at(node), question);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
@@ -85,6 +86,9 @@ public final class Post {
 
   /** Answers a {@link Query} of that incarnation with all that the node knows beyond it. */
   public record QueryReply(int node, long incarnation, News news) implements ToHost {}
+
+  /** For the replica of the cited shard, from that of a group on a node. */
+  public record Corroborate(Citation citation, int node, int group) implements ToHost {}
 
   /** From an operator: these nodes are lost for good, so a {@link TopologySync} need not wait. */
   public record NodesLost(List<Integer> nodes) implements ToHost {

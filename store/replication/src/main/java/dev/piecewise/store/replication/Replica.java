@@ -8,6 +8,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Reminder.Plain;
 import java.util.List;
@@ -83,7 +84,9 @@ public final class Replica implements Machine<Object> {
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
-        leader == null && follower == null && !self.uncorroborated().isEmpty(),
+        leader != null || follower != null
+            ? List.of()
+            : self.uncorroborated().stream().map(Citation::shard).toList(),
         !client.isWhole(),
         restart != null,
         log.members(),
@@ -218,14 +221,9 @@ public final class Replica implements Machine<Object> {
         self.becomeListed(listing);
         onStandingChanged(context);
       }
-      case Log.Corroborate(var citation, var asker) -> {
+      case Log.Corroborate(var citation, int node, String name) -> {
         if (log.members().includes(self.node()) && log.corroborates(citation)) {
-          context.send(asker, new Log.Corroborated(citation));
-        }
-      }
-      case Log.Corroborated(var citation) -> {
-        if (self.onCorroborated(citation)) {
-          onStandingChanged(context);
+          context.send(Raft.PEER.at(node, name), new Raft.Corroborated(citation));
         }
       }
       case Log.ForceRestart force -> {
@@ -282,6 +280,11 @@ public final class Replica implements Machine<Object> {
       case Raft.Disown(long term, long incarnation) -> {
         if (hasOwner && term == self.term() && incarnation == self.incarnation()) {
           context.send(context.self(Log.OWNER), new Log.Estranged());
+        }
+      }
+      case Raft.Corroborated(var citation) -> {
+        if (self.onCorroborated(citation)) {
+          onStandingChanged(context);
         }
       }
       case Raft.Reply reply -> {

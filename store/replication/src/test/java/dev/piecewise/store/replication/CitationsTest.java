@@ -53,7 +53,7 @@ class CitationsTest {
     putTheVoterBack();
     citer.restartAll();
     assertThat(citer.leader()).isEmpty();
-    assertThat(citer.node(0).status().uncorroborated()).isTrue();
+    assertThat(citer.node(0).status().uncorroborated()).isNotEmpty();
   }
 
   @Test
@@ -66,15 +66,15 @@ class CitationsTest {
 
   @Test
   void aReplicaThatWasRefilledCitesWhatItsLeaderHasForgotten() {
-    write(citer, "later", 3);
+    write(citer, "later", 63);
     assertThat(citer.node(0).status().forgotten()).isPositive();
     citer.node(1).bootEmpty();
     citer.run();
-    citer.node(1).finishCopyAt(4);
+    citer.node(1).finishCopyAt(64);
     citer.run();
     putTheVoterBack();
     ALL.forEach(id -> citer.node(id).boot());
-    assertThat(ALL).allMatch(id -> citer.node(id).status().uncorroborated());
+    assertThat(ALL).allMatch(id -> !citer.node(id).status().uncorroborated().isEmpty());
   }
 
   @Test

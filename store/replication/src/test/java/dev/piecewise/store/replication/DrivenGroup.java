@@ -171,15 +171,15 @@ final class DrivenGroup {
       }
     }
 
-    private void hear(Log.Request request) {
-      replica.receive(request, this);
+    private void hear(Object message) {
+      replica.receive(message, this);
     }
 
     private void askToCorroborate(Citation citation) {
       cited.asker = DrivenGroup.this;
       cited.nodes.stream()
           .filter(node -> !node.cutOff)
-          .forEach(node -> node.hear(new Log.Corroborate(citation, Log.REPLICA.at(id))));
+          .forEach(node -> node.hear(new Log.Corroborate(citation, id, "")));
     }
 
     ReplicaStatus status() {
@@ -197,7 +197,7 @@ final class DrivenGroup {
         case Log.Lead lead -> reign = lead.reign();
         case Log.Begins begins -> begun = begins.place();
         case Log.Uncorroborated(var places) -> places.forEach(this::askToCorroborate);
-        case Log.Corroborated answer ->
+        case Raft.Corroborated answer ->
             asker.work.add(() -> asker.nodes.get(to.node()).hear(answer));
         case Log.Fetch _ -> fetches++;
         case Log.Estranged _ -> estranged = true;

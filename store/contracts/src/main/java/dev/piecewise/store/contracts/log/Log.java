@@ -1,7 +1,6 @@
 package dev.piecewise.store.contracts.log;
 
 import dev.piecewise.machine.Interface;
-import dev.piecewise.machine.Ref;
 import java.util.List;
 
 /**
@@ -179,12 +178,15 @@ public final class Log {
     }
   }
 
-  /** From the host of another log's replica. Answered only by a member that holds that place. */
-  public record Corroborate(Citation citation, Ref<Request> asker)
+  /**
+   * From the owner, for another log's replica, which is told if this is a member that holds the
+   * place.
+   *
+   * @param node the asker's
+   * @param name the asker's
+   */
+  public record Corroborate(Citation citation, int node, String name)
       implements Request, AboutCitations {}
-
-  /** Answers {@link Corroborate}. */
-  public record Corroborated(Citation citation) implements Request, AboutCitations {}
 
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}

@@ -188,7 +188,7 @@ final class Admin implements AutoCloseable {
       return log.copied() ? State.COPIED_LOG : State.NO_LOG;
     } else if (isOld) {
       return State.OLD_LOG;
-    } else if (log.uncorroborated()) {
+    } else if (!log.uncorroborated().isEmpty()) {
       return State.UNCORROBORATED;
     }
     return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;

@@ -226,6 +226,7 @@ record RecoveryAdmin(Node node, Chart founding) {
         log.applied(),
         table.exactFrom(),
         log.history(),
-        log.origin().orElse(null));
+        log.origin().orElse(null),
+        log.uncorroborated());
   }
 }

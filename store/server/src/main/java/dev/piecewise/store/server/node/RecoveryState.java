@@ -52,6 +52,7 @@ public record RecoveryState(
    * @param applied the position of its table
    * @param exactFrom until its table reaches this position, some rows are ahead of the rest
    * @param origin the last of its history that has committed, or null
+   * @param uncorroborated the shards that may have lost what its log depends on
    */
   public record ReplicaLog(
       int group,
@@ -72,7 +73,8 @@ public record RecoveryState(
       long applied,
       long exactFrom,
       History history,
-      Origin origin) {
+      Origin origin,
+      List<Integer> uncorroborated) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;
