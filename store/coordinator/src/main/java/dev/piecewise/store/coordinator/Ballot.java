@@ -31,7 +31,7 @@ final class Ballot implements Round {
   /** For each part, null until it is heard. */
   private final List<Vote> votes;
 
-  /** Where the yes votes are committed, which the shards cite when they commit. */
+  /** Where the votes are committed. An abort cites them too: an older disk may hold another. */
   private final List<Citation> places = new ArrayList<>();
 
   private boolean declined;
@@ -159,8 +159,7 @@ final class Ballot implements Round {
       return;
     }
     var bare = new Shard.Decide(attempt, commit);
-    Shard.Request decide =
-        commit && !places.isEmpty() ? new Shard.CitingDecide(bare, places) : bare;
+    Shard.Request decide = places.isEmpty() ? bare : new Shard.CitingDecide(bare, places);
     for (int part = 0; part < votes.size(); part++) {
       if (!(votes.get(part) instanceof Vote.No)) {
         routes.of(split.slots().get(part)).send(decide, context);

@@ -62,7 +62,7 @@ interface Round {
   /** Takes a shard's reply, and gives that of the whole round once it is known. */
   Optional<Shard.Reply> hear(Shard.Reply reply, Routes routes, Context context);
 
-  /** Takes the place of a yes that it is about to hear. */
+  /** Takes the place of a vote that it is about to hear. */
   default void note(Citation place) {}
 
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */

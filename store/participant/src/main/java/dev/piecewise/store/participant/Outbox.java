@@ -9,7 +9,6 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -118,10 +117,8 @@ final class Outbox {
     Object citable =
         switch (message) {
           case Object _ when start == null -> message;
-          case Shard.Voted it when it.vote() instanceof Vote.Yes ->
-              new Shard.CitableVote(it, start.after(writesDone));
-          case Fellow.Resolved it when it.stance() == Fellow.Stance.YES ->
-              new Fellow.CitableStance(it, start.after(writesDone));
+          case Shard.Voted it -> new Shard.CitableVote(it, start.after(writesDone));
+          case Fellow.Resolved it -> new Fellow.CitableStance(it, start.after(writesDone));
           case Handover.Parcel it when it.last() ->
               new Handover.Citable(
                   it,

@@ -50,7 +50,7 @@ public final class Fellow {
   /** Answers a {@link Resolve}. */
   public record Resolved(Attempt attempt, int slot, Stance stance) implements Message {}
 
-  /** A yes, with a place in its shard's log at which it is committed. */
+  /** A stance, with a place in its shard's log at which it is committed. */
   public record CitableStance(Resolved resolved, Citation place) implements Message {}
 
   /**

@@ -70,7 +70,7 @@ public final class Shard {
    */
   public record Decide(Attempt attempt, boolean commit) implements Request {}
 
-  /** A decision to commit, with the places at which the other parts' votes are committed. */
+  /** A decision, with the places at which the votes that it follows from are committed. */
   public record CitingDecide(Decide decide, List<Citation> cited) implements Request {
     public CitingDecide {
       cited = List.copyOf(cited);
@@ -118,7 +118,7 @@ public final class Shard {
   /** The vote on the part that {@code slot} names. */
   public record Voted(Attempt attempt, int slot, Vote vote) implements Reply {}
 
-  /** A yes, with a place in its shard's log at which it is committed. */
+  /** A vote, with a place in its shard's log at which it is committed. */
   public record CitableVote(Voted voted, Citation place) implements Reply {}
 
   /**
