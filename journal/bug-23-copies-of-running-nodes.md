@@ -1,16 +1,36 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: fixed for copied files, and open for disks that go back in place.** An independent review found it at faa236d.
+**State: fixed.** An independent review found it at faa236d.
 
 **How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
 balances of 100 and 100 had become 100 and 130.
 
-**Cause.** Each shard's replicas agree with each other, so to each group this looks like a power cut. Nothing notices that one folder depends on a write that another lacks.
+**Cause.** Each shard's replicas agree with each other, so to each group this looks like a power cut. Nothing noticed that one folder depended on a write that another lacked.
 
-**The partial fix.** A node now [knows a copied folder](bug-24-replaced-processes.md), and a shard with a majority of them waits for `recover`, which [lists what is half applied](bug-27-recover-does-not-list.md).
-`RestoreTest.copiesOfMostFoldersServeOnlyOnAnOperatorsWord` shows it.
+**Fix, for copied files.** A node [knows a copied folder](bug-24-replaced-processes.md), and a shard with a majority of them waits for `recover`.
 
-**What remains.** Snapshots of the disks themselves, taken at different moments and all put back. `known-issues/run B23` runs [copies-of-running-nodes.py](../known-issues/scripts/copies-of-running-nodes.py) in that way, and is expected to fail.
+**Fix, for disks that go back in place.** The invariant is that no log goes on from disks alone until every write that it depends on has been shown to survive.
 
-**The fix left to try.** Let a vote carry the position at which it is durable, and the write that commits an attempt cite the other shards' positions. After a restart of all, the nodes exchange what their logs cite, and that becomes a floor.
-A vector of each node's syncs on every frame would do the same, but grows with the cluster.
+- A vote leaves its shard with a `Citation`: the origin, term and position at which it is committed. The write that decides the attempt cites the other parts. The last parcel of a split
+  cites the parent and all that the parent cites, and the parent's deletion cites the child.
+- A replica stores the latest citation of each shard as it appends. Each mark restates them, so a snapshot passes them on, and those of an abandoned history go when their entries are overwritten.
+- A restarted replica does not count its own vote until a member of each cited shard has corroborated the place. That member needs no leader. It compares the place with its log up to its next origin,
+  so it does not matter whether its shard has gone on meanwhile. A committed write is on two members, so one may stay down.
+- Otherwise `status` says `uncorroborated`. `recover` counts the cited shard as damaged, even if it serves, [lists what is half applied](bug-27-recover-does-not-list.md), and forces the shard that waits.
+  A forced log cites nothing, and corroborates everything from before.
+
+**Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
+
+**Cost.** Folders are in format 6. Each vote is about 35 bytes longer, and each decision as much for each part. After a restart of all, a shard waits for one replica of each shard that it has
+shared a transaction with, where it used to need only its own nodes and the topology.
+
+**Limits.**
+
+- The shard that lost the write serves its older state, as it would from any backup. The one that has the other half stops.
+- A shard that keeps a trusted majority asks nothing. If another shard's disks all go back meanwhile, it stops only at its next restart of all, unless later citations have replaced that one.
+- Once the cited shard has gone on and has forgotten the entries before its origin, only the position is compared, not the term.
+- Citations are outside the models, whose faults never put back most of a group's disks. The checks run without them, and `conform` takes them off the messages.
+
+**What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
+with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the
+other log, which takes no requests from afar, and every restart of all stopped. Only real processes showed it.
