@@ -34,3 +34,5 @@ shared a transaction with, where it used to need only its own nodes and the topo
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
 with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the
 other log, which takes no requests from afar, and every restart of all stopped. Only real processes showed it.
+
+**Review.** An independent review reran the script with copied files: no shard serves. It saw the test fail when every folder has the same place.
