@@ -191,7 +191,8 @@ class SurvivingReplicasTest {
         last,
         0,
         new History(List.of(origin)),
-        origin);
+        origin,
+        List.of());
   }
 
   /** Only node 0 has the latest entry, which names these members. */
