@@ -22,7 +22,7 @@ balances of 100 and 100 had become 100 and 130.
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
 Both fail without the rule in `Election`, and the second then reads `before` beside `after`. The bug's script now gets `-TRYAGAIN`.
 Under transfers on six nodes, each node was paused, copied and resumed in turn, within 0.13 to 0.65 s in all. Of ten such sets, four were refused and six served exact balances.
-Three power cuts, one old disk and one disk of an abandoned history all ended unattended and exact.
+Four power cuts, one old disk and one disk of an abandoned history all ended unattended and exact. An eleventh set, taken during a split on an overloaded machine, gave no answer in time, though no shard was `uncorroborated`. Its balances were not read.
 
 **Cost.** Folders are in format 6. Each vote is about 35 bytes longer, and each decision as much for each part. After a restart of all, a shard waits for one replica of each shard that it has
 shared a transaction with, where it used to need only its own nodes and the topology. So one node that stays down beside one old disk can stop shards that are on neither. The cost in speed was not measured.
