@@ -115,6 +115,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B140 | [After `recover` had undone a split, a shard committed half of a transaction](bug-140-two-parts-on-one-shard.md) | Fixed |
 | B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
 | B142 | [After some thirty lost answers, votes piled up for the rest of an outage](bug-142-thinning-gives-up.md) | Fixed |
+| B145 | [After a power cut, two shards that had just moved waited for each other for good](bug-145-two-moves-wait-for-each-other.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Open |
 | B127 | [Large reads stall a node with one thread long after their clients have gone](bug-127-large-reads-on-one-thread.md) | Open |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

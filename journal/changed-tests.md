@@ -336,3 +336,8 @@ An independent review read these changes.
 | `StoreDriftTest` first lets the unchanged check pass | The same assertions, after the pass that the blame now needs. That a fresh checkout does not blame the model is B36's recorded cost |
 | `FrozenTest` | Stricter. It has only gained cases |
 | The invariant "money is conserved" of `Books` sorts the opening balances before it adds them (by this review) | The same sum |
+
+# Citations: B23 and B145
+
+An independent review read these changes. `LossesTest`, `SurvivingReplicasTest`, `SteadyTable` and `DrivenGroup` follow new fields and messages, `NodeTest` the format's number, and `decision-goes-out-backwards.patch` has
+less context. All are as strict. The review itself split a helper of `HostTest` in three, and changed no assertion.

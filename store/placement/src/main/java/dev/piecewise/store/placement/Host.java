@@ -324,10 +324,10 @@ public final class Host implements Machine<Object> {
     }
   }
 
-  /** Not the newcomers of a move: on older disks, the members could elect a log without them. */
+  /** The newcomers of a move too: it may have ended in the log, and not yet in the topology. */
   private void askToCorroborate(Citation citation, int asker, Context context) {
     var question = new Post.Corroborate(citation, context.self().node(), asker);
-    for (int node : chart.group(citation.shard()).map(Group::members).orElse(List.of())) {
+    for (int node : chart.group(citation.shard()).map(Group::hosts).orElse(List.of())) {
       context.send(Post.HOST.at(node), question);
     }
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Tenancy;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -40,9 +43,31 @@ class HostTest {
     assertThat(addressees.contains(Post.directoryAt(0))).isEqualTo(!hung);
   }
 
+  @Test
+  void theNewcomersOfAMoveAreAskedToCorroborateToo() {
+    int newcomer = REMOVED + 1;
+    Chart founding = founding(newcomer);
+    Group moving = founding.group(0).orElseThrow().aimedAt(List.of(newcomer)).inEpoch(1);
+    var chart =
+        new Chart(
+            1, founding.members(), List.of(founding.group(Group.DIRECTORY).orElseThrow(), moving));
+
+    startOn(chart)
+        .receive(new Tenancy.Uncorroborated(1, List.of(new Citation(0, 1, 1, 1, 1))), context());
+
+    assertThat(addressees).containsExactly(Post.HOST.at(0), Post.HOST.at(newcomer));
+  }
+
   private void tickOnce() {
-    List<Member> members = IntStream.rangeClosed(0, REMOVED).mapToObj(HostTest::member).toList();
-    Chart chart = Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0))));
+    startOn(founding(REMOVED)).remind(timers.getFirst(), context());
+  }
+
+  private static Chart founding(int lastNode) {
+    List<Member> members = IntStream.rangeClosed(0, lastNode).mapToObj(HostTest::member).toList();
+    return Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0))));
+  }
+
+  private Host startOn(Chart chart) {
     var host =
         new Host(
             new Host.Setting(chart, true, member(SELF).addresses(), List.of(), List.of()),
@@ -52,8 +77,7 @@ class HostTest {
     host.receive(
         new Post.News(chart.fingerprint(), chart, 0, Optional.empty(), Eras.NONE), context);
     addressees.clear();
-
-    host.remind(timers.getFirst(), context);
+    return host;
   }
 
   private static Member member(int id) {
