@@ -20,6 +20,7 @@ balances of 100 and 100 had become 100 and 130.
   A forced log cites nothing, and corroborates everything from before.
 
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
+The second passed before the last changes to the fix, and two later runs on an overloaded machine were cut off after 140 s or more, without a verdict.
 Both fail without the rule in `Election`, and the second then reads `before` beside `after`. The bug's script now gets `-TRYAGAIN`.
 Under transfers on six nodes, each node was paused, copied and resumed in turn, within 0.13 to 0.65 s in all. Of ten such sets, four were refused and six served exact balances.
 Four power cuts, one old disk and one disk of an abandoned history all ended unattended and exact. An eleventh set, taken during a split on an overloaded machine, gave no answer in time, though no shard was `uncorroborated`. Its balances were not read.
