@@ -48,7 +48,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
 | B21 | [The last copy of a shard erased itself](bug-21-last-copy-is-erased.md) | Fixed |
 | B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
-| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Partly fixed |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Fixed |
 | B24 | [Replaced processes that came back decided differently](bug-24-replaced-processes.md) | Fixed as far as is possible |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed as far as is possible |
@@ -115,6 +115,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B140 | [After `recover` had undone a split, a shard committed half of a transaction](bug-140-two-parts-on-one-shard.md) | Fixed |
 | B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
 | B142 | [After some thirty lost answers, votes piled up for the rest of an outage](bug-142-thinning-gives-up.md) | Fixed |
+| B145 | [After a power cut, two shards that had just moved waited for each other for good](bug-145-two-moves-wait-for-each-other.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Open |
 | B127 | [Large reads stall a node with one thread long after their clients have gone](bug-127-large-reads-on-one-thread.md) | Open |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

@@ -169,6 +169,7 @@ class LossesTest {
                 0,
                 0,
                 History.NONE,
-                null)));
+                null,
+                List.of())));
   }
 }

@@ -55,7 +55,8 @@ class SurvivingReplicasTest {
             7,
             20,
             History.NONE,
-            null);
+            null,
+            List.of());
     var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
@@ -89,7 +90,8 @@ class SurvivingReplicasTest {
             3,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
     var table =
         new ReplicaLog(
             0,
@@ -110,7 +112,8 @@ class SurvivingReplicasTest {
             5,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
 
     assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
@@ -138,7 +141,8 @@ class SurvivingReplicasTest {
             5,
             0,
             History.NONE,
-            null);
+            null,
+            List.of());
 
     assertThat(
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
@@ -187,7 +191,8 @@ class SurvivingReplicasTest {
         last,
         0,
         new History(List.of(origin)),
-        origin);
+        origin,
+        List.of());
   }
 
   /** Only node 0 has the latest entry, which names these members. */
@@ -218,6 +223,7 @@ class SurvivingReplicasTest {
         5,
         0,
         History.NONE,
-        null);
+        null,
+        List.of());
   }
 }

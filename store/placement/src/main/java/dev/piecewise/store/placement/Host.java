@@ -7,6 +7,8 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -214,6 +216,15 @@ public final class Host implements Machine<Object> {
         settle(context);
       }
       case Tenancy.Estranged(int group) -> tenants.dismiss(group, true, context);
+      case Tenancy.Uncorroborated(int group, List<Citation> cited) ->
+          cited.forEach(citation -> askToCorroborate(citation, group, context));
+      case Post.Corroborate(Citation citation, int node, int group) -> {
+        if (tenants.staying().contains(citation.shard())) {
+          context.send(
+              Log.REPLICA.at(context.self().node(), Group.nameOf(citation.shard())),
+              new Log.Corroborate(citation, node, Group.nameOf(group)));
+        }
+      }
       case Tenancy.Left(int group) -> {
         tenants.left(group, chart, context);
         settle(context);
@@ -310,6 +321,14 @@ public final class Host implements Machine<Object> {
     if (chart.equals(Chart.NONE) && sync.mayTakeTheSeed()) {
       context.mark("founding chart taken");
       adopt(setting.seed(), eras, context);
+    }
+  }
+
+  /** The newcomers of a move too: it may have ended in the log, and not yet in the topology. */
+  private void askToCorroborate(Citation citation, int asker, Context context) {
+    var question = new Post.Corroborate(citation, context.self().node(), asker);
+    for (int node : chart.group(citation.shard()).map(Group::hosts).orElse(List.of())) {
+      context.send(Post.HOST.at(node), question);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
@@ -40,6 +41,7 @@ final class StoredLog {
   private final List<Entry> recent = new ArrayList<>();
 
   private final EntrySizes sizes;
+  private final Citations citations;
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -83,6 +85,7 @@ final class StoredLog {
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
+    citations = new Citations(disk);
     floor = (Mark) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
@@ -182,7 +185,9 @@ final class StoredLog {
    * the votes of this node, which may be given a replica again.
    */
   void erase(boolean abandoned, Disk disk) {
-    disk.write(
+    var changes = new ArrayList<Disk.Change>();
+    citations.clear(changes);
+    changes.addAll(
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
@@ -194,6 +199,7 @@ final class StoredLog {
             abandoned
                 ? new Disk.Delete(FLOOR)
                 : new Disk.Put(FLOOR, isBelowItsFloor() ? floor : summaryAt(last))));
+    disk.write(changes);
   }
 
   /**
@@ -247,6 +253,34 @@ final class StoredLog {
       committedOrigin = index;
       disk.put(COMMITTED_ORIGIN, index);
     }
+  }
+
+  List<Citation> cited() {
+    return citations.all();
+  }
+
+  /**
+   * Whether this log reached a place of its shard's, before it next went on from disks alone. An
+   * operator who has forced a restart since has given up whatever it lacks.
+   */
+  boolean corroborates(Citation place) {
+    List<Origin> origins = history().origins();
+    if (origins.stream().anyMatch(it -> it.forced() && it.position() >= place.position())
+        || history().hasForgotten(place.originIndex())) {
+      return true;
+    }
+    for (int i = 0; i < origins.size(); i++) {
+      if (origins.get(i).index() == place.originIndex()
+          && origins.get(i).incarnation() == place.originName()) {
+        boolean isLast = i == origins.size() - 1;
+        long end = isLast ? last : origins.get(i + 1).index() - 1;
+        long reached = isLast ? positionAt(last) : origins.get(i + 1).position();
+        // The tail of an earlier term may be long enough, and hold other commands.
+        return reached >= place.position()
+            && markAt(Math.max(end, base.index())).term() >= place.term();
+      }
+    }
+    return false;
   }
 
   EntrySizes sizes() {
@@ -318,6 +352,7 @@ final class StoredLog {
       last++;
       recent.add(entry);
       sizes.append(last, entry, changes);
+      citations.append(entry, changes);
       switch (entry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Mark mark -> {
@@ -382,7 +417,8 @@ final class StoredLog {
         positionAt(index),
         before.members(),
         before.registrations(),
-        before.history());
+        before.history(),
+        cited());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */
@@ -392,6 +428,7 @@ final class StoredLog {
     last = base.index();
     commit = last;
     recent.clear();
+    citations.append(base, changes);
     rebase(base, changes, disk);
   }
 

@@ -54,6 +54,17 @@ public final class Log {
     long stamp();
   }
 
+  /** A command that depends on what other logs have committed. */
+  public interface Citing {
+    List<Citation> cited();
+  }
+
+  /**
+   * A message about {@link Citation citations}. They matter only once the disks of two logs have
+   * gone back to different moments, which is beyond the models' faults, so no model speaks of them.
+   */
+  public sealed interface AboutCitations {}
+
   public static long stampOf(Object command) {
     return command instanceof Stamped stamped ? stamped.stamp() : NO_STAMP;
   }
@@ -167,6 +178,16 @@ public final class Log {
     }
   }
 
+  /**
+   * From the owner, for another log's replica, which is told if this is a member that holds the
+   * place.
+   *
+   * @param node the asker's
+   * @param name the asker's
+   */
+  public record Corroborate(Citation citation, int node, String name)
+      implements Request, AboutCitations {}
+
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
 
@@ -189,6 +210,13 @@ public final class Log {
     }
   }
 
+  /** The replica cannot be elected until the logs that it cites have corroborated these. */
+  public record Uncorroborated(List<Citation> cited) implements ToOwner, AboutCitations {
+    public Uncorroborated {
+      cited = List.copyOf(cited);
+    }
+  }
+
   /** From a replica to its client. */
   public sealed interface Notice {}
 
@@ -200,6 +228,13 @@ public final class Log {
 
   /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
   public record Lead(long reign) implements Notice {}
+
+  /** Follows a {@link Lead}: the place after which its proposals go, and what the log cites. */
+  public record Begins(Citation place, List<Citation> cited) implements Notice, AboutCitations {
+    public Begins {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /**
    * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.
