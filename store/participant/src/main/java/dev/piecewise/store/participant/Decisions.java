@@ -38,6 +38,13 @@ final class Decisions {
   /** After so many questions in vain, the link to a fellow's leader may be cut. */
   private static final int DIRECT_ASKINGS = 3;
 
+  /**
+   * Each part asks all the others, so the questions grow with the square of an attempt's width. A
+   * part therefore waits once more for every so many fellows that it has yet to hear from. Else a
+   * backlog that delays a few wide attempts would grow by their questions, and delay the next.
+   */
+  private static final int FELLOWS_PER_WAIT = 8;
+
   private final Desk desk;
   private final Settings.Patience patience;
   private final boolean appeals;
@@ -68,11 +75,16 @@ final class Decisions {
     /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
     boolean orphaned;
 
-    Holder(Ticket ticket, Judge voter, int seat, int patrolsLeft) {
+    Holder(Ticket ticket, Judge voter, int seat, int patrols) {
       this.ticket = ticket;
       this.voter = voter;
       this.seat = seat;
-      this.patrolsLeft = patrolsLeft;
+      waitFor(patrols);
+    }
+
+    void waitFor(int patrols) {
+      int unheard = ticket.slots.size() - 1 - stances.size();
+      patrolsLeft = patrols * Math.max(1, Math.ceilDiv(unheard, FELLOWS_PER_WAIT));
     }
   }
 
@@ -308,7 +320,7 @@ final class Decisions {
     // Wounds are common, and a shard's first node nearly always leads. If not, a patrol asks all.
     boolean leaderOnly = holder.gap == 0 && holder.ticket.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
-    holder.patrolsLeft = holder.gap;
+    holder.waitFor(holder.gap);
     boolean relayed = holder.directAskingsLeft == 0;
     holder.directAskingsLeft -= relayed ? 0 : 1;
     if (!desk.admission.hasRoomToResolve()) {

@@ -1,0 +1,69 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A read of 96 shards, whose coordinator is too far behind to send its decision. */
+class WideAttemptTest {
+  private static final int SHARDS = 96;
+  private static final int QUESTIONS = SHARDS * (SHARDS - 1);
+
+  private final SimulatedStore store =
+      new SimulatedStore(SHARDS, Map.of(), Settings.production(Duration.ofHours(1)));
+  private final Simulation simulation = store.simulation;
+  private final List<Part> parts =
+      store.cut(
+          Optional.empty(),
+          IntStream.range(0, 2_000).<Op>mapToObj(it -> new Op.Get(Bytes.of("k" + it))).toList());
+
+  @Test
+  void itsPartsWaitLongerBeforeTheyAllAskEachOther() {
+    prepare();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(simulation.sent(Fellow.Resolve.class)).isZero();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(SHARDS);
+  }
+
+  @Test
+  void theyAreSlowToRepeatManyQuestions() {
+    for (int node = 0; node < SHARDS; node++) {
+      for (int other = 0; other < node; other++) {
+        simulation.cutLinks.add(Set.of(node, other));
+      }
+    }
+    prepare();
+    for (int step = 0; step < 300 && simulation.sent(Fellow.Resolve.class) == 0; step++) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    simulation.runFor(Duration.ofMillis(200));
+    // Each question goes to three replicas.
+    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
+  }
+
+  private void prepare() {
+    assertThat(parts).hasSize(SHARDS);
+    List<Integer> slots = parts.stream().map(Part::slot).toList();
+    var attempt = new Attempt(0, 0, 0);
+    for (Part part : parts) {
+      int shard = store.shardOf(part.ops().getFirst().key());
+      var prepare = new Shard.Prepare(attempt, new Age(0, 0), slots, part, SimulatedStore.SELF);
+      simulation.contextOf(SimulatedStore.SELF).send(Shard.at(shard, shard), prepare);
+    }
+  }
+}
