@@ -3,6 +3,8 @@ package dev.piecewise.store.server.door;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 
 /**
  * Pauses a listener while too many of its connections wait for their threads. Each has a descriptor
@@ -12,6 +14,17 @@ final class AcceptPacing extends ChannelInboundHandlerAdapter {
   static final int MOST_WAITING = 64;
 
   private int waiting;
+
+  /**
+   * Lets a listener accept many connections between two turns of its thread. Left to itself it
+   * takes one, so on a busy node a new client would wait for a whole turn for each that came before
+   * it. Clients take turns only once they are accepted.
+   */
+  static RecvByteBufAllocator inBatches() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(MOST_WAITING);
+  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {

@@ -14,6 +14,7 @@ import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.SerialStore;
+import io.netty.channel.EventLoop;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -43,9 +44,13 @@ final class Doorstep implements AutoCloseable {
   private final List<Socket> sockets = new ArrayList<>();
 
   Doorstep(Path folder, int maxClients, long clientMemoryBytes) throws IOException {
+    this(folder, maxClients, clientMemoryBytes, 2);
+  }
+
+  Doorstep(Path folder, int maxClients, long clientMemoryBytes, int threads) throws IOException {
     node =
         Node.open(
-            new NodeSettings("test", 0, folder, Map.of(0, ANY_PORT)).eventLoops(2),
+            new NodeSettings("test", 0, folder, Map.of(0, ANY_PORT)).eventLoops(threads),
             Codec.of(List.of(), List.of()),
             List.of(Binding.of(_ -> new InMemory(), Store.COORDINATOR)));
     node.start(List.of(COORDINATOR));
@@ -90,6 +95,10 @@ final class Doorstep implements AutoCloseable {
     } finally {
       sent.complete(true);
     }
+  }
+
+  EventLoop thread() {
+    return node.eventLoopOf(COORDINATOR);
   }
 
   @Override
