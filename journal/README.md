@@ -112,6 +112,6 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B139 | [A child could cut its first generation short](bug-139-stale-progress-in-a-child.md) | Fixed |
 | B140 | [After `recover` had undone a split, a shard committed half of a transaction](bug-140-two-parts-on-one-shard.md) | Fixed |
 | B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
-| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Open |
-| B127 | [Large reads stall a node with one thread long after their clients have gone](bug-127-large-reads-on-one-thread.md) | Open |
+| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
+| B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

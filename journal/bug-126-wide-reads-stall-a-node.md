@@ -1,13 +1,25 @@
 # B126: reads across many shards stall a node long after their clients have gone
 
-This bug is open. An independent review found it. It shows at faa236d too.
+This bug is partly fixed, and still open. An independent review found it. It shows at faa236d too.
 
 **How it shows.** For 15 s, 400 clients pipeline `MGET`s of 96 values of 16,000 bytes, one on each shard of a single node, and then leave. The node did not answer a `SET` of another key in the next 33 s.
 Under a like load it served a read again after about 80 s. We saw no wrong answer and no crash, but `docs/wire.md` allows only a delay of a few seconds. With values of one byte and 200 clients there was no delay.
 
-**Cause,** from one dump and from reading the code. An attempt that is undecided for 200 ms makes each of its parts ask all the others, which is 9,120 questions for 96 parts, and they ask again until it is decided.
-The dump had 590,000 such questions and answers. The decisions wait behind them, and a node whose threads are congested reads no socket. Requests that had reached it still run after their clients have closed.
+**Cause.** An attempt that was undecided for 200 ms made each of its parts ask all the others, which is 9,120 questions for 96 parts, and they asked again until it was decided.
+One dump had 590,000 such questions and answers, and another 1.2 million. The decisions wait behind them, and a node whose threads are congested reads no socket.
 
-**What to try.** Let a part ask only a few fellows at a time, or wait longer the more of them it has. Nothing was tried.
+**What is fixed.** A part's wait, before it first asks and between askings, is multiplied by one for every eight fellows that it has yet to hear from. Nothing changes for attempts of up to nine parts.
+Both tests of `WideAttemptTest` fail without this. With it and the fix of [B127](bug-127-large-reads-on-one-thread.md), the `SET` was answered after 4 s and 1 s in two runs of the script.
+In the first we counted inputs, and the questions were never among the costliest. We did not run the script with either fix alone.
 
-**Test.** `known-issues/run B126`, which is expected to fail. It allows 20 s, so a fast machine may pass it.
+**Cost.** If the decision on an attempt of 96 parts is lost, and its coordinator is not suspected, its keys are held for 2.4 s instead of 200 ms. A suspicion, a new leader and a wound still start
+the asking at once, but questions that get no answer are repeated up to twelve times later.
+
+**What remains.** With 30 s of the same load, the `SET` had no answer after 21 s, and an `MGET` of three of the keys was next answered after 44 s. With 15 s of load and a heap of 512 MiB, the `SET` was
+answered after 21 s and the `MGET` after 34 s. Each is one run on a busy machine, and neither was profiled.
+
+**What to try.** From reading the code: a request that waits in the coordinator's `AdmissionQueue` runs even if its connection has closed, and waits for any time as long as the queue moves. So tell the
+coordinator when a connection ends. A client that has closed looks like one that has [half-closed](bug-50-half-close.md) until a reply is written, so its first request would still run.
+A backlog that outlasts the longer wait can also still start the questions.
+
+**Test.** `known-issues/run B126`, which is expected to fail. It has the 30 s of load, and allows 20 s, so a fast machine may pass it.

@@ -1,12 +1,15 @@
-# B127: large reads stall a node with one thread long after their clients have gone
+# B127: large reads stalled a node with one thread long after their clients had gone
 
-This bug is open. An independent review found it, after the fix of [B94](bug-94-abandoned-large-reads.md).
+**How it showed.** For 15 s, 400 clients pipelined reads of values of 1 MiB at a node with one thread and 96 shards, and then left. An `MGET` got no reply in the next 16 s. Under a like load one was next
+answered after 44 and 52 s. An independent review found it, after the fix of [B94](bug-94-abandoned-large-reads.md).
 
-**How it shows.** For 15 s, 400 clients pipeline reads of values of 1 MiB at a node with one thread and 96 shards, and then leave. An `MGET` got no reply in the next 16 s. Under a like load one was next
-answered after 44 and 52 s. We saw no wrong answer and no crash, but `docs/wire.md` allows only a delay of a few seconds. In one run at faa236d the wait was 7 s, so it may be a cost of a later fix.
+**Cause.** The listener accepted one connection between two turns of its thread. With counters in the thread's loop, the turns and the new connections matched almost one for one, at about 75 a second.
+Up to 1,391 connections waited in the kernel, most of them closed already. Each got a whole turn for its first reads, and a new client waited behind them all. The coordinator lets clients take turns,
+but only those that have been accepted.
 
-**Cause.** It is not known. The request got no reply at all, so it probably waited to be read, and not in the queue that B94's fix bounds.
+**Fix.** The listener accepts up to 64 connections at a time. `AcceptPacing` still pauses it while that many wait for their threads. A client that has half-closed is treated as before.
 
-**What to try.** See whether the time goes to requests of clients that have closed. Those still run since [B50's fix](bug-50-half-close.md), until a reply cannot be written.
+**Test.** `AcceptPacingTest.aNewClientDoesNotWaitATurnForEachThatCameBeforeIt`. Without the fix, the client behind 100 others waits for 101 turns. In two runs of the script the `MGET` was answered
+3 s and 0 s after the readers had gone. In the first, which was sampled every 2 s, at most 127 connections waited in the kernel.
 
-**Test.** `known-issues/run B127`, which is expected to fail. It allows 15 s, so a fast machine may pass it.
+**Cost.** A crowd's requests reach the node's queues sooner, so more of them are in memory at once, within the same limits. Turns under that load grew from about 50 ms to about 250 ms.

@@ -9,7 +9,7 @@ status, client, limit = healthy(c), Client(0, 30), int((sys.argv + [20])[1])
 keys = [key_on(status, shard, "k%d-" % shard) for shard in range(96)]
 for key in keys: insist(client, "SET", key, "v" * 16_000)
 if unsure(client.call("MGET", *keys)): finish(UNDECIDED, "a read failed before the crowd came")
-requests, end = encode("MGET", *keys) * 100, now() + 15
+requests, end = encode("MGET", *keys) * 100, now() + 30
 
 
 def read():
