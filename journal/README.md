@@ -116,6 +116,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B141 | [A split that `recover` repeated committed half of a transaction in doubt](bug-141-a-child-inherits-a-wrong-vote.md) | Fixed |
 | B142 | [After some thirty lost answers, votes piled up for the rest of an outage](bug-142-thinning-gives-up.md) | Fixed |
 | B145 | [After a power cut, two shards that had just moved waited for each other for good](bug-145-two-moves-wait-for-each-other.md) | Fixed |
+| B146 | [Old disks of a shard's members served while its move was ending](bug-146-old-members-elect-in-mid-move.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
 | B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

@@ -29,7 +29,7 @@ Both modes of the script that first showed it pass.
 
 **Cost.** The formats of the topology, the log and the peers' messages changed. Every answer from a replica is a few bytes longer.
 
-**What remains.** Until the topology shows that a move has ended, the nodes that it is leaving still count as the shard's replicas. If all of them go back then, that is three damaged disks.
+**What remained.** Until the topology showed that a move had ended, the nodes that it was leaving could go back together and elect a leader. That is [B146](bug-146-old-members-elect-in-mid-move.md).
 
 **Review.** An independent review did not break this with 33 power cuts during moves and splits, or with new seeds. It found that the fix could hang `recover`. A forced restart took its epoch
 from the topology alone, and so could fall below a floor that its own log had set. It now keeps the higher of the two, and a group whose trusted logs are below a floor can be forced again.

@@ -9,4 +9,4 @@ A transaction committed on both, and all nodes were killed and started on their 
 
 **Test.** `HostTest.theNewcomersOfAMoveAreAskedToCorroborateToo` fails without the fix. With it, the same steps on real processes end unattended, with the transaction whole.
 
-**Cost.** If snapshots are taken during a move, a newcomer may corroborate a write, while the members' older disks elect a log without it. Half of a transaction then goes unnoticed, as it did before citations.
+**Cost.** None of its own. A newcomer could corroborate a write while the members' older disks elected a log without it, until [B146's fix](bug-146-old-members-elect-in-mid-move.md) gave each newcomer a vote.

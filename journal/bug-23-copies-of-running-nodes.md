@@ -33,7 +33,6 @@ shared a transaction with, where it used to need only its own nodes and the topo
 - The shard that lost the write serves its older state, as it would from any backup. The one that has the other half stops.
 - A shard that keeps a trusted majority asks nothing. If another shard's disks all go back meanwhile, it stops only at its next restart of all, unless later citations have replaced that one.
 - Once the cited shard has gone on and has forgotten the entries before its origin, only the position is compared, not the term.
-- Snapshots from the middle of a move [may go unnoticed](bug-145-two-moves-wait-for-each-other.md).
 - Citations are outside the models, whose faults never put back most of a group's disks. The checks run without them, and `conform` takes them off the messages.
 
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one

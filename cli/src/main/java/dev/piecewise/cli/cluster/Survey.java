@@ -6,6 +6,7 @@ import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.cli.cluster.Status.Life;
+import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.Atlas;
 import dev.piecewise.store.server.node.ClusterConfig;
@@ -187,7 +188,7 @@ public record Survey(
         orphaned += replica.orphaned();
       }
     }
-    Verdict ofDirectory = judge(atlas.directory(), true, directory);
+    Verdict ofDirectory = judge(Group.DIRECTORY, atlas.directory(), true, directory);
     return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
         atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
@@ -256,7 +257,7 @@ public record Survey(
 
   private Status.Shard shard(Atlas.Shard shard, Map<Integer, Map<Integer, Replica>> byShard) {
     Map<Integer, Replica> byNode = byShard.getOrDefault(shard.id(), Map.of());
-    Verdict verdict = judge(shard.replicas(), shard.moving(), byNode);
+    Verdict verdict = judge(shard.id(), shard.replicas(), shard.moving(), byNode);
     for (Atlas.Child child : atlas.children()) {
       if (child.parent() == shard.id() && verdict.health() != Health.UNAVAILABLE) {
         verdict = outageOf(child, byShard.getOrDefault(child.id(), Map.of())).orElse(verdict);
@@ -292,7 +293,8 @@ public record Survey(
             new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
   }
 
-  private Verdict judge(List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
+  private Verdict judge(
+      int group, List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
     Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
     Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
     members.forEach(node -> conditions.put(node, conditionOn(node, byNode, leader)));
@@ -322,13 +324,12 @@ public record Survey(
             Health.UNAVAILABLE,
             diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
       }
-      // A sole member waits for every guest of its move, and the topology here does not name them.
-      boolean soleMember = voters == 1 && conditions.containsValue(ReplicaCondition.RESTARTED);
-      return new Verdict(
-          Health.UNAVAILABLE,
-          soleMember
-              ? diagnosis.awaiting(silentHoldersAnd(awaitedBy(members)), 0)
-              : diagnosis.awaiting(awaitedBy(members), 1));
+      boolean allRestarted = counting == 0 && !conditions.containsValue(ReplicaCondition.DOWN);
+      List<Integer> guests = allRestarted ? silentGuestsOf(group) : List.of();
+      List<Integer> awaited =
+          Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
+      boolean needsAll = !guests.isEmpty() || (allRestarted && voters == 1);
+      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -338,9 +339,10 @@ public record Survey(
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
   }
 
-  private List<Integer> silentHoldersAnd(List<Integer> awaited) {
-    return config.ids().stream()
-        .filter(node -> !config.node(node).coordinatorOnly() || awaited.contains(node))
+  private List<Integer> silentGuestsOf(int group) {
+    return atlas.guests().stream()
+        .filter(guest -> guest.group() == group)
+        .map(Atlas.Guest::node)
         .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
         .toList();
   }

@@ -142,13 +142,30 @@ class SurveyTest {
         .contains("node 0 has another history than that of nodes 1 and 2");
   }
 
+  @Test
+  void restartedMembersWaitForTheNewcomerOfTheirMove() {
+    NodeReport[] restarted =
+        IntStream.range(0, 3)
+            .mapToObj(id -> report(id, replica(0, false, State.RESTARTED)))
+            .toArray(NodeReport[]::new);
+
+    Survey survey = survey(List.of(), List.of(new Atlas.Guest(0, 3)), restarted);
+
+    assertThat(survey.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
+  }
+
   /** Of four nodes, with one shard on the first three. */
   private static Survey survey(List<Atlas.Child> children, NodeReport... reports) {
+    return survey(children, List.of(), reports);
+  }
+
+  private static Survey survey(
+      List<Atlas.Child> children, List<Atlas.Guest> guests, NodeReport... reports) {
     var config =
         new ClusterConfig(
             "books", 1, IntStream.range(0, 4).mapToObj(SurveyTest::member).toList(), null);
     var shard = new Atlas.Shard(0, 0, 16383, List.of(0, 1, 2), !children.isEmpty(), false, 0);
-    var atlas = new Atlas(0, config, List.of(), List.of(0, 1, 2), List.of(shard), children);
+    var atlas = new Atlas(0, config, List.of(), List.of(0, 1, 2), List.of(shard), children, guests);
     return new Survey(
         config,
         atlas,

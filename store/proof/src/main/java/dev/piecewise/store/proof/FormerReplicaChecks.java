@@ -163,7 +163,7 @@ final class FormerReplicaChecks {
         .invariant(
             "a restored replica never elects itself alone",
             view -> elected(view).noneMatch(it -> it.members().everyone().size() == 1))
-        .reachesMark("sole member waits for its guests")
+        .reachesMark("restarted members wait for their guests")
         .search(
             Search.deep(BOUNDS.crashes(1).damagedDisks(1), 300, 300)
                 .from(grown, hasGrown, Search.deep(BOUNDS, 200, 4_000), 2));

@@ -140,13 +140,13 @@ final class Election {
   }
 
   /**
-   * A sole member has no fellow to remember for it. On an old disk it may have missed a move that
-   * the topology does not yet show to have ended, so every node of that move must agree. They must
-   * do so in the vote too, since a support may answer a poll from before the crash.
+   * Members that have all restarted have nobody to remember for them. On old disks they may have
+   * missed a move that the topology does not yet show to have ended, so every node of that move
+   * must agree. They must do so in the vote too, since a support may answer a poll from before the
+   * crash.
    */
   private boolean mayHaveBeenOutgrown() {
-    return hasSoleMember()
-        && inFavour.get(log.members().voters().getFirst()).isSuspect()
+    return voters().stream().allMatch(Witness::isSuspect)
         && !self.isForced()
         && !(self.isListed() && inFavour.keySet().containsAll(self.hosts()));
   }
@@ -157,9 +157,9 @@ final class Election {
 
   private List<Integer> polled() {
     List<Integer> members = log.members().everyone();
-    return hasSoleMember()
-        ? Stream.concat(members.stream(), self.hosts().stream()).distinct().toList()
-        : members;
+    return members.contains(self.node()) && !self.witness().isSuspect()
+        ? members
+        : Stream.concat(members.stream(), self.hosts().stream()).distinct().toList();
   }
 
   /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
@@ -192,11 +192,10 @@ final class Election {
 
   /** The request has just brought this replica into its term, so the vote is still free. */
   void onVoteRequest(Raft.VoteRequest request, Context context) {
-    boolean isGuest = log.members().everyone().equals(List.of(request.candidate()));
     boolean isAbandoned = isAbandonedFor(request.history(), context);
     if (isAbandoned
         || request.last().compareTo(log.furthest()) >= 0
-        || (isGuest && hasNoBetterOffer(request.last()))) {
+        || hasNoBetterOffer(request.last())) {
       backOff(context);
       Witness witness = isAbandoned ? self.witness().asBlank() : self.witness();
       var vote = new Raft.Vote(request.term(), request.incarnation(), witness);
@@ -254,7 +253,7 @@ final class Election {
                 inFavour::containsKey,
                 node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
     if (isQuorum && mayHaveBeenOutgrown()) {
-      context.mark("sole member waits for its guests");
+      context.mark("restarted members wait for their guests");
       return false;
     }
     return isQuorum;

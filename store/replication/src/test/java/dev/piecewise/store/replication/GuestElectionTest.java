@@ -58,6 +58,50 @@ class GuestElectionTest {
   }
 
   @Test
+  void membersOnDisksFromBeforeTheirMoveElectNobodyWithoutItsNewcomer() {
+    List<Node> former = foundOnTwo();
+    var snapshots = former.stream().map(node -> node.durable).toList();
+    Node newcomer = nodes.getLast();
+    former.getFirst().take(new Log.ChangeMembers(former.getFirst().reign, List.of(2), 1));
+    beat(10);
+    assertThat(newcomer.replica.status().members().everyone()).containsExactly(2);
+
+    former.forEach(node -> node.durable = snapshots.get(node.id));
+    newcomer.hears = 0;
+    nodes.forEach(Node::boot);
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    holdElections(former);
+    assertThat(isAnyElected()).isFalse();
+
+    newcomer.hears = Integer.MAX_VALUE;
+    holdElections(nodes);
+    assertThat(nodes).filteredOn(it -> it.replica.status().elected()).containsExactly(newcomer);
+  }
+
+  @Test
+  void aGuestVotesThoughItHasEntriesThatNoMemberHadSynced() {
+    List<Node> members = foundOnTwo();
+    Node leader = members.getFirst();
+    Node guest = nodes.getLast();
+    // The move waits for a node that never answers, so the guest does not become a member.
+    leader.take(new Log.ChangeMembers(leader.reign, List.of(0, 2, 3), 1));
+    beat(5);
+    members.getLast().hears = 0;
+    leader.syncs = false;
+    leader.take(new Log.Propose(leader.reign, "unsynced"));
+    beat(1);
+    members.getLast().hears = Integer.MAX_VALUE;
+    members.forEach(Node::boot);
+    assertThat(guest.replica.status().members().everyone()).containsExactly(0, 1);
+    assertThat(members).allMatch(member -> member.lastIndex() < guest.lastIndex());
+
+    members.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    holdElections(nodes);
+
+    assertThat(isAnyElected()).isTrue();
+  }
+
+  @Test
   void theLeadIsNotHandedBackWhileTheClientKeepsIt() {
     nodes.forEach(Node::boot);
     Node deputy = nodes.get(1);
@@ -95,6 +139,24 @@ class GuestElectionTest {
     preferred.hears = Integer.MAX_VALUE;
     beat(4 * ReplicationSettings.standard().timing().handBackBeats());
     assertThat(nodes.get(1).replica.status().elected()).isTrue();
+  }
+
+  /** Node 0 leads them, and the topology lists the third as a guest. */
+  private List<Node> foundOnTwo() {
+    List<Node> members = nodes.subList(0, 2);
+    nodes.forEach(Node::boot);
+    members.forEach(node -> node.take(new Log.Listed(0, List.of(0, 1))));
+    members.forEach(node -> node.take(new Log.Found(List.of(0, 1))));
+    members.getFirst().fire(Reminder.Plain.TIMEOUT);
+    beat(5);
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    return members;
+  }
+
+  private void holdElections(List<Node> candidates) {
+    for (int round = 0; round < 10 && !isAnyElected(); round++) {
+      candidates.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+    }
   }
 
   private void beat(int times) {
@@ -199,6 +261,9 @@ class GuestElectionTest {
 
     @Override
     public <M> void send(Ref<M> to, M message) {
+      if (!ALL.contains(to.node())) {
+        return;
+      }
       Node receiver = nodes.get(to.node());
       if (message instanceof Log.Lead lead) {
         reign = lead.reign();

@@ -20,7 +20,11 @@ public record Atlas(
     List<Integer> drained,
     List<Integer> directory,
     List<Shard> shards,
-    List<Child> children) {
+    List<Child> children,
+    List<Guest> guests) {
+  /** A node that a move is bringing into a shard or the directory, or once aimed at. */
+  public record Guest(int group, int node) {}
+
   /** A shard that may have been handed its slots already, though its split has not ended. */
   public record Child(int id, int parent, int first, List<Integer> replicas) {}
 
@@ -62,7 +66,11 @@ public record Atlas(
               group.epoch()));
     }
     var children = new ArrayList<Child>();
+    var guests = new ArrayList<Guest>();
     for (Group group : chart.groups()) {
+      if (group.task().orElse(null) instanceof Group.Moving moving) {
+        chart.remaining(moving.guests()).forEach(node -> guests.add(new Guest(group.id(), node)));
+      }
       if (group.task().orElse(null) instanceof Group.Receiving(int parent, int at)) {
         children.add(new Child(group.id(), parent, at, group.members()));
       }
@@ -76,7 +84,8 @@ public record Atlas(
             .toList(),
         chart.group(Group.DIRECTORY).orElseThrow().members(),
         shards,
-        children);
+        children,
+        guests);
   }
 
   public int shardOf(int slot) {

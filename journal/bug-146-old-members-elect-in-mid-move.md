@@ -1,0 +1,16 @@
+# B146. Old disks of a shard's members served while its move was ending
+
+**How it showed.** A shard's log had moved from nodes 0, 1 and 2 to nodes 3, 4 and 5, and the directory was paused before it could record that. A write was confirmed. All nodes were killed, and the first three went back in place
+to snapshots from the start of the move. Cut off from the new three, they answered with the old value. An independent review of [B23's fix](bug-23-copies-of-running-nodes.md) found the gap by reading, and the author of the elections reproduced it on nine processes.
+
+**Cause.** After a restart, all the members of a log together are a quorum. The [epoch of the last move](bug-02-shard-moved-back.md) stops an obsolete log only once the topology shows that the move has ended.
+Before that, only a [sole member](bug-19-former-sole-member.md) had to ask the other nodes of the move.
+
+**Fix.** That rule now holds for any number of members: if all that vote have restarted, every node that the topology lists for the group must vote too. So each replica that may corroborate a citation also has a say in the election.
+A guest that cannot stand votes for any log that holds all that it knows to be committed, as it already did for a sole member. The topology that `status` reads now names the guests, so that it can say which node to start.
+
+**Tests.** `GuestElectionTest.membersOnDisksFromBeforeTheirMoveElectNobodyWithoutItsNewcomer` fails without the fix. `aGuestVotesThoughItHasEntriesThatNoMemberHadSynced` fails if only a sole member gets such votes, and
+`SurveyTest.restartedMembersWaitForTheNewcomerOfTheirMove` has the cure. On the nine processes, the old three now answer `-TRYAGAIN`, and all read the new value once the cut ends.
+
+**Cost.** If all members of a group restart while it is being moved, it waits for every node of that move, where it used to wait for the members of its log alone. That includes a node at which the move no longer aims, and one that has just left the log.
+If such a node is dead for good, the cure is `recover --lost`.
