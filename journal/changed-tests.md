@@ -310,6 +310,8 @@ An independent review judged the first three. It made the rest, which nobody els
 
 An independent review read these.
 
+| Change | Judgement |
+|---|---|
 | `DurabilityTest`, `FormerReplicasTest`, `RecoverTest`, `ShardReconciliationTest` and the audit's `Damage` put old folders back with `Snapshot.putBack` | As strict. A node would now know a copy and count it as lost, so these tests would pass without the rules that they are for. In place, it sees what it saw before. No assertion, limit or seed changed |
 | `removedNodesThatBootFromOldDisksAreToldSoBeforeTheyServe` is unchanged, and its old folders are now known to be copies | It still demands that all three hear of their removal and stop |
 | `RemovalChecks` gained `placement.removal.while-it-reports` | Only an addition. It demands the mark of the request that is held up, and `live-node-is-declared-lost` shows that it can fail |
@@ -317,7 +319,8 @@ An independent review read these.
 
 # The fixes of B8 and B84
 
-
+| Change | Judgement |
+|---|---|
 | `FrontDoorTest` | As strict. Every request and assertion is kept, and two are new. It no longer shows that a first packet may come up to 100 ms after the connection, which it showed only by chance |
 | `DriftTest` | As strict. The assertion is the same, and more time is given only to a report that had too few runs or behaviours, so a wrong report is not tried until it passes |
 | `CoordinatorTest` | Stricter. It demands one dated prepare, and no plain one |
@@ -329,6 +332,8 @@ An independent review read these.
 
 An independent review read these changes.
 
+| Change | Judgement |
+|---|---|
 | `SearchTest`, `ProgressTest`, `AgendaTest`, `ClaimTrapsTest` and one test of `ReexecutionTest` expect a missed goal to be `INCONCLUSIVE` | As strict. Each still demands the words "never reaches", with the same goals, so a search that ran out of time does not do. The project's checks still fail their JUnit tests on it |
 | Two tests of `ReexecutionTest` expect "a run did not repeat" to be `INCONCLUSIVE` | As strict about the alarm. One no longer replays a trace, since none is written |
 | Two tests of `DriftTest` expect a suspicion first | They follow B36's fix. They still demand the finding, its text, and the blame on the model once that is what has changed, and now also no blame for another model's change |
@@ -341,3 +346,36 @@ An independent review read these changes.
 
 An independent review read these changes. `LossesTest`, `SurvivingReplicasTest`, `SteadyTable` and `DrivenGroup` follow new fields and messages, `NodeTest` the format's number, and `decision-goes-out-backwards.patch` has
 less context. All are as strict. The review itself split a helper of `HostTest` in three, and changed no assertion.
+
+# All changes since 09008ed6, once more
+
+An independent review read the changes up to 0192293f to existing tests, their helpers, checks, models, schedules, patches and the audit's faults. It compared the traces by their headers. It planted no bugs.
+It agrees with the judgements above, and adds these.
+
+## As strict, or stricter
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest.aSplitEndsThoughItsParentAndItsChildAreLost` has a deadline | Stricter. It fails where it would have hung |
+| `RecoverTest.splitWithoutTheDirectory` | As strict about `recover`. Only the preparation is repeated, only after an election, and at most three times. The assertions run once. The test no longer fails on a single needless election, which was never its subject |
+| `TestCluster.awaitErasures`, in `RecoverTest` and `ShardReconciliationTest` | As strict. Since [B21](bug-21-last-copy-is-erased.md) a former replica stays for longer, and `recover` may rightly use it. The wait restores the old scene, and demands that the erasure comes. `RestoreTest` has the scene with a former replica |
+| `TestCluster.await` returns the status | The same condition and patience |
+| `StatusTest` judges the first status that shows the hang | As strict. That status must already be right in every field. The pause ends before the disk is frozen |
+| `ReconciliationTest.prepareLowerPart` | Stricter. The attempt now has a current stamp, so it cannot be refused for its age in place of its parts |
+| `Books` | The same sum, and a new invariant |
+| `StoreDriftTest` demands that the text starts with "confirmed on real code" | Stricter. "Not confirmed on real code" used to pass |
+| `RestoreTest` | It is new. Its one changed assertion demands the old text and more |
+| 27 traces were recorded again | As strict. Each names the same check, violation and blame. `CheckTests` now also demands that a trace with a patch catches its bug |
+| `HandshakeTest`, `ByHand` and two fuzz targets pass a connection's addresses | As strict. Each old forgery has the right addresses, so it is still refused for its own flaw |
+| `OddFaultsTest`, `SimulatedStore`, `Simulation`, `GuestElectionTest`, `ForeignLogTest`, `AbsurdPeerTest`, the tests of recordings | They add cases, or follow new signatures |
+| `RemovalChecks` and `Sites`, before 09008ed6 | As strict, as judged above |
+
+## Weaker
+
+| Change | What was lost | What would restore it |
+|---|---|---|
+| Two cases of `AbsencesTest` demand that a restart does not end without nodes 3 and 4 | They used to demand that both are awaited. They now pass if just one of the two is wrongly absent | Also demand that neither is `ABSENT` in the chart |
+| The audit's `Change.move` gives up if a replica that it would keep is on no node that it knows as a holder | Its reason is a status from no node, or from one that is out of date. But it also passes over a serving shard that lists a removed node. It cannot starve a named fault unnoticed, since that makes the run inconclusive. Nothing counts the moves behind the faults, and nothing did before | Give up only if the shard is `unavailable`. Let `PromisesTest` demand a move and a split among the changes |
+| `conform` always uses the model that thins | That model may tell a *coordinator* `Forgotten` about any part that it no longer holds. It used to need a seal from the other shards. So a vote that is forgotten too soon shows only if a fellow asks, and otherwise costs an `-INDOUBT`. The checks without `thins` are as before | In `ShardModel.mayThin`, demand of a coordinator's question too that the prepare's other slots are clear. This was not tried |
+| `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes now send messages that no check sends, and a wrong citation passes. Only `CitationsTest`, `HostTest` and `RestoreTest` guard them | Give the replicas of one whole-system check their shard, with the invariant that a cited place is committed |
+| `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case has `AbsencesTest`, and no test on real processes | Keep the twelve nodes as a case that must pass |
