@@ -243,7 +243,9 @@
   </build>
 
   <profiles>
-    <!-- For those who depend on the libraries: adds their sources and Javadoc. -->
+    <!-- For those who depend on the libraries: adds their sources and Javadoc. It is off since nothing here needs
+         those, and they lengthen the build, by a time that was not measured. Turn it on with -Ppublish when installing
+         the libraries. No journal entry covers it. -->
     <profile>
       <id>publish</id>
       <build>
@@ -277,14 +279,17 @@
         </plugins>
       </build>
     </profile>
-    <!-- The comparison with Apache Ignite, which nothing else needs. -->
+    <!-- The comparison with Apache Ignite. It is off since nothing else needs Ignite; what that saves was not measured.
+         "piecewise bench-ignite" turns it on. See journal/ignite.md for the comparison. -->
     <profile>
       <id>ignite</id>
       <modules>
         <module>benchmarks/ignite</module>
       </modules>
     </profile>
-    <!-- Format and warnings fail the build. -Dquick skips both, for the launcher's own rebuilds. -->
+    <!-- Format and warnings fail the build. -Dquick skips both, for the launcher's own rebuilds. It is off so that
+         neither slips into a commit. Turn it on between edits. With it a build after an edit took 16 to 18 s
+         (journal/remembered-verdicts.md); the gain over a strict build was not measured. -->
     <profile>
       <id>strict</id>
       <activation>

@@ -33,7 +33,14 @@ public final class Bounds {
     this.most = most;
   }
 
-  /** No crashes or duplicates, and no limit on the rest. */
+  /**
+   * No crashes or duplicates, and no limit on the rest.
+   *
+   * <p>Crashes, damaged disks and duplicates find the bugs of recovery and of resends; that gain
+   * was not measured. They are off since each multiplies the states. Allow those that the piece
+   * promises to survive. No journal entry covers these defaults; journal/replication-checks.md has
+   * the sizes of searches with a crash.
+   */
   public static Bounds standard() {
     return new Bounds(0, 0, 0, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);
   }

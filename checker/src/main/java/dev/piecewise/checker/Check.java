@@ -118,6 +118,10 @@ public final class Check implements Cloneable {
    * Makes {@link #finishes} a promise with a deadline: once faults stop and timers keep time, the
    * work is done within so many steps. Without it, work that goes round and round with a rising
    * counter cannot be told from a long wait. Give it many times the steps that good code needs.
+   *
+   * <p>It is off since only the check's author knows that number, and too small a one raises false
+   * alarms. Turn it on for work that retries or counts. The gain was not measured. See
+   * journal/search-odds.md and journal/bug-30-patience-was-ignored.md.
    */
   public Check patience(int steps) {
     return change(check -> check.patience = OptionalInt.of(steps));
@@ -127,6 +131,11 @@ public final class Check implements Cloneable {
    * A {@link #patience} in which no timer fires. Timeouts cure a forgotten message as surely as a
    * lost one, so only this shows that the work does not wait for them. It is for deep searches
    * without faults.
+   *
+   * <p>It is off since a wait for a timer seldom breaks a promise: one such check objected to a
+   * harmless change with all five seeds (journal/campaign.md). Turn it on where such a wait would
+   * be a defect. It was added for mutants that survived (journal/mutants.md), and its own gain was
+   * not measured.
    *
    * @param ready no model takes a {@code may} step unless this holds, as what is asked of a system
    *     that is still starting may well have to be asked again
@@ -166,17 +175,35 @@ public final class Check implements Cloneable {
     return Arrays.stream(millis).boxed().toList();
   }
 
-  /** Runs only when it is asked for by name: it is long, or fails on purpose. */
+  /**
+   * Runs only when it is asked for by name: it is long, or fails on purpose.
+   *
+   * <p>That keeps the plan short and passing; the time saved was not measured. It is off since a
+   * check that does not run guards nothing. No journal entry covers the switch;
+   * journal/held-answers.md has a use.
+   */
   public Check onRequest() {
     return change(check -> check.occasion = Occasion.ON_REQUEST);
   }
 
-  /** The same, but it is expected to pass, so it also joins a plan that is given a long time. */
+  /**
+   * The same, but it is expected to pass, so it also joins a plan that is given a long time.
+   *
+   * <p>It is off for the same reason. Turn it on for a search of minutes, such as the one of 8.9
+   * million states in journal/bugs-coordinator.md. The time saved was not measured, and no entry
+   * covers the switch itself.
+   */
   public Check lengthy() {
     return onRequest().change(check -> check.lengthy = true);
   }
 
-  /** Runs under {@code --whole}: real pieces together, without models. */
+  /**
+   * Runs under {@code --whole}: real pieces together, without models.
+   *
+   * <p>It is off since such a check leaves the plan. Turn it on for a baseline to compare the plan
+   * with: ours found a bug in code in 67% of its searches, and the plan in 93%. See
+   * journal/campaign.md.
+   */
   public Check control() {
     return change(check -> check.occasion = Occasion.CONTROL);
   }

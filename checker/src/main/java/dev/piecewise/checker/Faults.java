@@ -34,6 +34,12 @@ public record Faults(Network network, Set<Crash> crashes, Set<Integer> nodes) {
     return new Faults(Network.STICKY, Set.of(), Set.of());
   }
 
+  /**
+   * Lets nodes crash, which is how bugs of recovery are found; that gain was not measured. It is
+   * off since it multiplies the states, and the kinds are the check's to choose. Turn it on, with
+   * {@link Bounds#crashes}, for whatever must survive a restart. No journal entry covers the
+   * switch; journal/replication-checks.md has the sizes of such searches.
+   */
   public Faults crashing(Crash... kinds) {
     return new Faults(network, Set.copyOf(List.of(kinds)), nodes);
   }

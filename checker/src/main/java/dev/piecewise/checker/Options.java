@@ -8,7 +8,9 @@ import java.util.function.Consumer;
  * How to run a check, as opposed to what it checks.
  *
  * @param time null to finish the search as declared; otherwise an exhaustive search gives up after
- *     this long, and a deep search goes on for this long
+ *     this long, and a deep search goes on for this long. That gives a verdict in a known time; the
+ *     gain for one check was not measured. It is off since what is covered then depends on the
+ *     machine. Set it for a quick answer or a long hunt, and not in a test. See journal/search.md
  * @param memoryBytes what stored states may take before the search gives up
  * @param patience how long one handler may run before it is said never to return
  * @param suite the suite that can find the check again for a replay, or null

@@ -27,6 +27,10 @@ public sealed interface Search {
    * Stages this search: it begins, with fresh budgets, at states where a goal holds. That turns a
    * bug of eight specific steps into two of four.
    *
+   * <p>It is off since it needs a goal, and covers only what follows that. Turn it on if the state
+   * of interest lies too deep for a search from the start. Its gain alone was not measured.
+   * journal/replication-checks.md has searches with and without it.
+   *
    * @param finder a deep search for the goal, which may itself be staged
    */
   default Search from(String goal, Predicate<View> reached, Search finder, int starts) {

@@ -75,13 +75,24 @@ public final class NodeSettings {
     return this;
   }
 
-  /** Added to every sync of the shared log, to benchmark a slower disk. */
+  /**
+   * Added to every sync of the shared log, to benchmark a slower disk.
+   *
+   * <p>It is off since it delays every sync, so turn it on only for a measurement or a test. In
+   * single runs of an earlier version, 1.5 ms cut the store's p99 from 97 to 37 ms
+   * (journal/speed.md). The log has since come to space its syncs by itself (journal/rounds.md).
+   */
   public NodeSettings syncDelay(Duration delay) {
     syncDelay = delay;
     return this;
   }
 
-  /** Added to every message that this node sends to another, to benchmark a slower network. */
+  /**
+   * Added to every message that this node sends to another, to benchmark a slower network.
+   *
+   * <p>It gains no speed, so it is off but for a measurement or a test. Its effect alone was not
+   * measured. journal/speed.md has a run with both delays.
+   */
   public NodeSettings linkDelay(Duration delay) {
     linkDelay = delay;
     return this;
@@ -99,7 +110,12 @@ public final class NodeSettings {
     return this;
   }
 
-  /** Records what some machines take and send. All of a cluster's nodes have to, or none. */
+  /**
+   * Records what some machines take and send. All of a cluster's nodes have to, or none.
+   *
+   * <p>Turn it on to hold real runs to the models. It is off for its cost in disk and CPU: with all
+   * of the store recorded, it was in 12.9% of a profile's Java samples. See journal/conformance.md.
+   */
   public NodeSettings recording(Scope scope) {
     recording = Optional.of(scope);
     return this;
@@ -121,13 +137,24 @@ public final class NodeSettings {
   /**
    * Whether other nodes have copies of all that this one stores. If so, a damaged disk is set
    * aside, and its machine starts on an empty one. If not, it is left alone and the start refused.
+   *
+   * <p>With it a node gets over damage without an operator; the time that this saves was not
+   * measured. It is off since a machine with the only copy would go on without its data. Turn it on
+   * if the machines refill an empty disk from their peers, as the store does with more than one
+   * node that holds shards. See journal/damage.md and journal/bug-01-damage-costs-one-replica.md.
    */
   public NodeSettings replicated(boolean elsewhere) {
     replicated = elsewhere;
     return this;
   }
 
-  /** Interfaces that only this node's own machines may send to. A peer's messages are dropped. */
+  /**
+   * Interfaces that only this node's own machines may send to. A peer's messages are dropped.
+   *
+   * <p>That keeps a faulty peer from, say, erasing a replica; there is no gain to measure. There
+   * are none by default, since the runtime cannot know them. Name each that no peer needs. See
+   * journal/bug-05-open-doors.md.
+   */
   public NodeSettings local(Set<Interface<?>> faces) {
     local = Set.copyOf(faces);
     return this;

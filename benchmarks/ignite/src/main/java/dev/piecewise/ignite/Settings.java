@@ -41,6 +41,12 @@ final class Settings {
   @Option(names = "--threads", description = "Transactions in progress at each door.")
   int threads = 32;
 
+  /**
+   * Several times faster: 4,045 transfers a second with two batches at once, where the best run
+   * without had 1,025. It is off since a request is then no longer a transaction of its own, and
+   * all writes need one door. Turn it on to see the best that an application can get from Ignite.
+   * See journal/ignite.md.
+   */
   @Option(names = "--batch", description = "The most transfers that share a transaction.")
   int batch = 1;
 
@@ -56,15 +62,28 @@ final class Settings {
   @Option(names = "--segment", description = "MiB in a segment of the WAL.")
   int segmentMebibytes = 64;
 
+  /**
+   * Saves copying the WAL's segments. It is off since it showed no gain: one run with it and
+   * segments of 256 MiB had 924 transfers a second, against 1,025. Turn it on to tune Ignite for
+   * another disk. See journal/ignite.md.
+   */
   @Option(names = "--no-archive", description = "Leaves full segments where they are.")
   boolean noArchive;
 
+  /**
+   * Its gain was not measured, and no journal entry covers it. No reason for leaving it off is
+   * recorded either. Turn it on to compare with Ignite as it comes.
+   */
   @Option(names = "--async-files", description = "Ignite's default, in place of plain channels.")
   boolean asyncFiles;
 
   @Option(names = "--group-nanos", description = "How long a sync waits for company.")
   long groupNanos = 1_000;
 
+  /**
+   * Gains no speed, so it is off. Turn it on to measure as if on a slower disk, or with data in
+   * memory, as journal/ignite.md did with 1 ms. Its effect alone was not measured.
+   */
   @Option(names = "--sync-delay", description = "Added to each sync.", defaultValue = "0ms")
   Duration syncDelay;
 

@@ -38,6 +38,12 @@ final class PlanOptions {
   @Option(names = "--count", paramLabel = "N", description = "The least number of faults.")
   private int count;
 
+  /**
+   * Faults then strike during changes: in one run, 29 splits and moves went on behind 29 faults
+   * (journal/promises-check.md). How many more bugs that finds was not measured. It is off if
+   * faults are named, so that only those happen, and with {@code --connect}, since that cluster may
+   * be somebody's work. Turn it on for a cluster that may be resharded. See journal/audit-runs.md.
+   */
   @Option(
       names = "--churn",
       negatable = true,
@@ -56,6 +62,11 @@ final class PlanOptions {
   @Option(names = "--accounts", paramLabel = "N", description = "The ledger's accounts.")
   private int accounts = 10_000;
 
+  /**
+   * Lets the JVMs compile before the first fault; that gain was not measured. It is off since it
+   * only lengthens a run that judges answers. Turn it on if the waits matter too. No journal entry
+   * covers it.
+   */
   @Option(
       names = "--warm-up",
       paramLabel = "T",

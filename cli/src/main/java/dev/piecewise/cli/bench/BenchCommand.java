@@ -71,6 +71,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--zipf", paramLabel = "S", description = "The skew; 0 is uniform.")
   private double zipf = Ledger.ZIPF;
 
+  /**
+   * Measures other loads, and gains no speed. It is off since the targets are for the plain ledger.
+   * Turn it on to see how a skew or other work changes the waits. journal/speed.md and
+   * journal/overload.md have the figures.
+   */
   @Option(
       names = "--traffic",
       split = ",",
@@ -88,9 +93,19 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
   private Long seed;
 
+  /**
+   * Saves writing the accounts, though it reads them all; the gain was not measured. It is off
+   * since a new cluster has none. Turn it on for a later run on the same cluster. No journal entry
+   * covers it, though journal/first-version.md uses it.
+   */
   @Option(names = "--reuse", description = "Goes on from the balances that an earlier run left.")
   private boolean reuse;
 
+  /**
+   * Saves writing or reading all the accounts, which would also warm the caches; the gain was not
+   * measured. It is off since the opening balances are then assumed. Turn it on for the first run
+   * after {@code up --load-ledger}. See journal/loading.md.
+   */
   @Option(
       names = "--loaded",
       description = "The accounts are as up --load-ledger left them, so it need not open them.")
@@ -102,6 +117,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "In all. Transfers and reads are multiplexed on them.")
   private int connections = 128;
 
+  /**
+   * At 30,000 transfers a second, two runs with pools of 8 kept up, with a p99 of 111 and 231 ms,
+   * where runs on shared connections fell behind by up to seconds. Pools are off since they are
+   * kinder to the store than the shared connections of the other figures. Turn them on to compare
+   * with older versions. The gain of {@code separate} was not measured. See journal/rounds.md.
+   */
   @Option(
       names = "--connection-use",
       paramLabel = "USE",
@@ -110,6 +131,11 @@ public final class BenchCommand implements Callable<Integer> {
               + " has --connections to each node, and each read gets an idle one of its own.")
   private Connections.Use use = Connections.Use.SHARED;
 
+  /**
+   * Measures how much of the peak is kept under overload, and gains no speed. It is off since it
+   * swamps the cluster. Turn it on after a change to admission control. With stubborn clients, one
+   * run kept 34%. See journal/admission.md.
+   */
   @Option(
       names = "--overload",
       arity = "0..1",

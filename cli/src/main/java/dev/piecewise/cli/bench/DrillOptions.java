@@ -6,6 +6,11 @@ import picocli.CommandLine.Option;
 
 /** The flags of {@code bench} that measure stalls. */
 final class DrillOptions {
+  /**
+   * Measures what a fault costs clients, and gains no speed. It is off since it hurts the cluster
+   * and spoils the steady figures. Turn it on after a change to failover or placement. See
+   * journal/failover.md, and journal/speed.md for the stalls.
+   */
   @Option(
       names = "--fault",
       split = ",",

@@ -71,9 +71,19 @@ public final class BugsCommand implements Callable<Integer> {
       description = "For the control. Default: small,large,huge.")
   private List<Cluster> clusters = List.of(Cluster.values());
 
+  /**
+   * Saves the control's searches; how much time that is was not measured. It is off since the verb
+   * is there to compare the plan with the control. Turn it on to learn only whether the plan finds
+   * a bug, as in journal/catalogue.md.
+   */
   @Option(names = "--no-whole", description = "Leave out the control.")
   private boolean noWhole;
 
+  /**
+   * Can turn a miss of the control into a figure for its CPU. It is off since each miss may then
+   * take N times the plan's CPU. Turn it on for bugs that the control has missed. On ten deep bugs
+   * it was given 100, and never needed that much. See journal/campaign.md.
+   */
   @Option(
       names = "--whole-factor",
       paramLabel = "N",

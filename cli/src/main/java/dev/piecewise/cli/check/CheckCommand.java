@@ -54,6 +54,12 @@ public final class CheckCommand implements Callable<Integer> {
       description = "A check, a plan, or the first part of checks' names.")
   private List<String> names = List.of();
 
+  /**
+   * A verdict in a known time: in 60 s on 8 cores, 93% of 470 searches found their planted bug
+   * (journal/campaign.md). It is off since a pass is then only a sample, which may have missed
+   * goals. Turn it on for a quick answer, or with a long time to search further than the checks
+   * declare. See journal/search.md.
+   */
   @Option(
       names = "--time",
       description =
@@ -61,6 +67,11 @@ public final class CheckCommand implements Callable<Integer> {
               + " violated. Without it each check runs as declared.")
   private Duration time;
 
+  /**
+   * Shows every check that fails, and not just the first; that gain was not measured. It is off so
+   * that a violation is reported at once. Turn it on to see how far a fault reaches. No journal
+   * entry covers it.
+   */
   @Option(names = "--keep-going", description = "With --time: go on after a violation.")
   private boolean keepGoing;
 
@@ -70,18 +81,39 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "For the random strategies. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
+  /**
+   * With this no verdict rests on the memory of a pass. It is off for its cost: the plan took 150 s
+   * on 8 cores, and 2 s when nothing had changed (journal/campaign.md). Turn it on to measure a
+   * search, or if a remembered pass is in doubt. The gain was not measured. See
+   * journal/remembered-verdicts.md.
+   */
   @Option(names = "--all", description = "Ignore remembered verdicts.")
   private boolean all;
 
+  /**
+   * The control rests on no model, and by the median seed found one planted bug of 94 that the plan
+   * missed. It is off since it finds fewer: 67% of its searches found a bug in code, against the
+   * plan's 93%. Turn it on for a second opinion, or to compare the two. See journal/campaign.md.
+   */
   @Option(names = "--whole", description = "The control: real components together, without models.")
   private boolean whole;
 
+  /**
+   * Shows where a model may be looser than it need be: in 25 s it found three such places in the
+   * models of the log and the shard. It is off since slack is no fault, and much of the list is
+   * merely rare. Turn it on when writing or tightening a model. See journal/drift.md.
+   */
   @Option(
       names = "--slack",
       description =
           "Instead of checking, list what each refined model does and real code was not seen to.")
   private boolean slack;
 
+  /**
+   * Saves the time of a diagnosis, which was 1 to 14 s where that confirmed a bug. It is off since
+   * code may then be blamed for a model's fault. Turn it on when only the verdict matters. See
+   * journal/drift.md.
+   */
   @Option(names = "--no-diagnosis", description = "Do not try violations on real neighbours.")
   private boolean noDiagnosis;
 

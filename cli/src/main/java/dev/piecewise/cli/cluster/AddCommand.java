@@ -27,6 +27,10 @@ public final class AddCommand implements Callable<Integer> {
   @Parameters(paramLabel = "COUNT", defaultValue = "1", description = "How many. Default: 1.")
   private int count;
 
+  /**
+   * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+   * covers it.
+   */
   @Option(names = "--coordinators", description = "They hold no shards.")
   private boolean coordinators;
 

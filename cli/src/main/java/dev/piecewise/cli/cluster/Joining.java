@@ -30,6 +30,10 @@ final class Joining {
       description = "This node's two addresses. One that the cluster knows gets its old id.")
   private String addresses;
 
+  /**
+   * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+   * covers it.
+   */
   @Option(names = "--no-shards", description = "It only coordinates.")
   private boolean coordinatorOnly;
 

@@ -12,6 +12,11 @@ import picocli.CommandLine.Option;
 
 /** The flags that give a new cluster its first keys. */
 final class LoadOptions {
+  /**
+   * Loaded keys are not voted on or logged. It is off since it needs the keys beforehand, and works
+   * only at the founding. Use it to bring in many keys. 100 million took 72 s on a busy machine;
+   * the gain over writing them was not measured. See journal/loading.md.
+   */
   @Option(
       names = "--load",
       arity = "1..*",
@@ -22,6 +27,10 @@ final class LoadOptions {
               + " one.")
   private List<Path> files;
 
+  /**
+   * The same for the made-up accounts of a benchmark, which no other cluster wants. The figure
+   * above is for these. See journal/loading.md.
+   */
   @Option(
       names = "--load-ledger",
       paramLabel = "N",

@@ -53,6 +53,11 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
 
+  /**
+   * With this a node cannot outlive the process that started it. It is off since a service's input
+   * is often closed from the start. Turn it on for the nodes of a test or a benchmark. There is no
+   * gain to measure, and no journal entry covers it.
+   */
   @Option(names = "--until-end-of-input", description = "Stops when standard input is closed.")
   private boolean untilEndOfInput;
 
@@ -88,6 +93,10 @@ public final class NodeCommand implements Callable<Integer> {
         description = "A node's two addresses, each HOST:PORT. Once for each node, in order.")
     List<String> members;
 
+    /**
+     * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+     * covers it.
+     */
     @Option(
         names = "--coordinator",
         paramLabel = "CLIENT,PEER",

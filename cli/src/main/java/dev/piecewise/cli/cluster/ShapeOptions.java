@@ -23,6 +23,10 @@ public final class ShapeOptions {
   @Option(names = "--shards", paramLabel = "N", description = "Shards, of three replicas each.")
   private Integer shards;
 
+  /**
+   * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+   * covers it.
+   */
   @Option(names = "--coordinators", paramLabel = "N", description = "More nodes, with no shards.")
   private Integer coordinators;
 

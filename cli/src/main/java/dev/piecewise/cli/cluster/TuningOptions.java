@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 
 /** The flags for a {@link Tuning}. One that is not given leaves its setting as it was. */
 final class TuningOptions {
+  /** Off by default: see {@link Tuning#allowFlush}, and journal/founding-id.md. */
   @Option(names = "--allow-flush", negatable = true, description = "Lets clients use FLUSHALL.")
   private Boolean allowFlush;
 
@@ -32,12 +33,14 @@ final class TuningOptions {
       description = "Event loops in each node. Default: as many as suit its processors.")
   private Integer threads;
 
+  /** Off by default: see {@link Tuning#syncDelayMicros}, and journal/speed.md. */
   @Option(
       names = "--sync-delay",
       paramLabel = "MICROS",
       description = "Added to each sync, to measure as if on a slower disk.")
   private Integer syncDelayMicros;
 
+  /** Off by default: see {@link Tuning#linkDelayMicros}, and journal/speed.md. */
   @Option(
       names = "--link-delay",
       paramLabel = "MICROS",
@@ -70,12 +73,14 @@ final class TuningOptions {
       description = "How long the balancer keeps still after a move or a split. Default: 30.")
   private Integer balanceAfterSeconds;
 
+  /** Off by default: see {@link Tuning#splitAtKeys}, and journal/placement.md. */
   @Option(
       names = "--split-at-keys",
       paramLabel = "N",
       description = "Splits any shard that has more keys. Default: 0, for never.")
   private Long splitAtKeys;
 
+  /** Off by default: see {@link RecordingPlan#shards}, and journal/conformance.md. */
   @Option(
       names = "--record",
       paramLabel = "SHARDS",

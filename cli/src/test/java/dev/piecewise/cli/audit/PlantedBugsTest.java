@@ -21,6 +21,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * The audit convicts a cluster with a bug against each of the four promises, on what its clients
  * saw. Whether a fault draws a bug out is a matter of chance, so each gets several.
+ *
+ * <p>It is off since it takes 5 minutes. Turn it on with {@code -Daudit.planted=true} after a
+ * change to the audit, to see that it can still fail. In journal/audit-runs.md it caught all five
+ * bugs.
  */
 @EnabledIfSystemProperty(
     named = "audit.planted",

@@ -22,7 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
  * run that fails leaves its history, its report and the nodes' folders behind.
  */
 class PromisesTest {
-  /** Elsewhere the faults that take nftables or a C compiler are left out if those are missing. */
+  /**
+   * Elsewhere the faults that take nftables or a C compiler are left out if those are missing.
+   *
+   * <p>With {@code CI=true} the test cannot pass without those faults. It is off so that the tests
+   * run on any machine. Turn it on wherever a pass is relied on. There is no gain to measure. See
+   * journal/audit-new-faults.md.
+   */
   private static final boolean IN_CI = "true".equals(System.getenv("CI"));
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

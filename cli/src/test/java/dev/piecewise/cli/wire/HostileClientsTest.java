@@ -151,6 +151,11 @@ class HostileClientsTest {
     }
   }
 
+  /**
+   * Shows that small requests for large values do not run a node out of memory. It is off since it
+   * is sized for heaps of 2 GiB. Turn it on with {@code -Dpiecewise.heavy=true} after a change to
+   * how values are loaded or counted. There is no gain to measure. See journal/large-values.md.
+   */
   @Test
   @EnabledIfSystemProperty(named = "piecewise.heavy", matches = "true", disabledReason = "2 GiB")
   void smallRequestsThatNameAHeapOfLargeValuesAreAnswered() throws Exception {

@@ -24,7 +24,13 @@ public final class Programs {
         debianPackage);
   }
 
-  /** Skips the test if a package is missing, except in CI, where that fails it. */
+  /**
+   * Skips the test if a package is missing, except in CI, where that fails it.
+   *
+   * <p>With {@code CI=true} no such test is skipped unnoticed. It is off so that the tests run on
+   * any machine. Turn it on wherever a pass is relied on. There is no gain to measure, and no
+   * journal entry covers this use; journal/audit-new-faults.md has the same for the audit.
+   */
   public static void require(boolean installed, String debianPackage) {
     if (installed) {
       return;

@@ -31,7 +31,10 @@ public record ClusterConfig(
   /**
    * One node.
    *
-   * @param coordinatorOnly it serves clients but holds no shards
+   * @param coordinatorOnly it serves clients but holds no shards. That adds room for clients
+   *     without moving data; the gain was not measured. It is off since such a node adds no storage
+   *     and cannot take over a replica. Turn it on for a machine that should keep no data. No
+   *     journal entry covers it
    * @param joined it came after the founding
    * @param removed it has left for good, and is listed only to keep its id taken
    */

@@ -30,7 +30,12 @@ import java.util.stream.Stream;
  * shards and placement. A null takes the default.
  *
  * @param shards "none", "all", a share such as "10%", or founding shards such as "3,7". Whatever is
- *     split off from a recorded shard is recorded too
+ *     split off from a recorded shard is recorded too. A recording lets {@code conform} hold real
+ *     nodes to the models, which caught a planted bug that the ledger's audit passed. It is off for
+ *     its cost: at 20,000 transfers a second, a short run wrote 320 MiB with 10% and 3.7 GiB with
+ *     all. On a smaller cluster, recording was in 2.7% and 12.9% of a profile's Java samples. Turn
+ *     it on to try a new version or to look for a fault, and under heavy load only for a share. See
+ *     journal/conformance.md
  * @param folder gets a folder for each node; empty for one beside the node's data folder
  * @param limitMib for each node
  */

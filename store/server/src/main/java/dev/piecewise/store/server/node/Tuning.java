@@ -8,18 +8,31 @@ import java.util.Optional;
  * The settings that may change from one start to the next. No promise rests on their being the same
  * on every node. A null takes the default.
  *
- * @param allowFlush whether clients may use {@code FLUSHALL}
+ * @param allowFlush whether clients may use {@code FLUSHALL}. It gains one command that empties the
+ *     store, and no speed. It is off since any client could then delete every key. Turn it on where
+ *     the data may be thrown away, as in tests. See journal/founding-id.md, on why nodes may differ
+ *     in it
  * @param retentionSeconds the one exception: it is fixed at the {@link Founding}. It stays null if
  *     it is not given, and later on it must be null or the cluster's
  * @param saveEvery the commands that a replica applies before it saves its table and cuts its log
  * @param threads each node's event loops; 0 for as many as suit its processors
- * @param syncDelayMicros added to each sync, to measure as if on a slower disk
- * @param linkDelayMicros added to each message between nodes, likewise
+ * @param syncDelayMicros added to each sync, to measure as if on a slower disk. It is off since it
+ *     delays every commit, so turn it on only for a measurement or a test. In single runs of an
+ *     earlier version, 1,500 cut the p99 at 20,000 transfers a second from 97 to 37 ms
+ *     (journal/speed.md). The log has since come to space its syncs by itself (journal/rounds.md)
+ * @param linkDelayMicros added to each message between nodes, likewise. It gains no speed, and is
+ *     off and turned on for the same reasons. Its effect alone was not measured. With a round trip
+ *     of 1 ms and 2 ms on each sync, the p99 was 32 ms at 10,000 transfers a second
+ *     (journal/speed.md)
  * @param suspectAfterMillis how long a ping may go unanswered before its node is taken for dead
  * @param repairAfterSeconds how long a node is silent before its replicas are made elsewhere
  * @param balance whether replicas and leaders are spread evenly without being asked
  * @param balanceAfterSeconds how long the balancer keeps still after a move or a split
- * @param splitAtKeys a shard with more keys is split; 0 for never
+ * @param splitAtKeys a shard with more keys is split; 0 for never. It keeps shards small without an
+ *     operator; that gain was not measured. It is off since no limit has been measured to suit
+ *     every cluster, and a long split delays the repair of its shard. Turn it on if the keys will
+ *     outgrow the founding shards. No journal entry covers the switch itself. In
+ *     journal/placement.md a split of 100,000 keys took 4.8 s
  */
 public record Tuning(
     Boolean allowFlush,
