@@ -38,7 +38,9 @@ class AbsencesTest {
 
   @Test
   void theyAreAwaitedIfTheDirectoryCouldNotDoWithoutThem() {
-    assertThat(restartEndsWithout(afterTwoDeathsAmong(7), 3, 4)).isFalse();
+    var small = afterTwoDeathsAmong(7);
+    assertThat(restartEndsWithout(small, 3, 4)).isFalse();
+    assertThat(small.chart().members()).noneMatch(it -> it.presence() == Member.Presence.ABSENT);
   }
 
   @Test
@@ -48,6 +50,8 @@ class AbsencesTest {
     directory.dead.clear();
     directory.pass(5);
     assertThat(restartEndsWithout(directory, 3, 4)).isFalse();
+    assertThat(directory.chart().members())
+        .noneMatch(it -> it.presence() == Member.Presence.ABSENT);
     assertThat(directory.outcomeOf(directory.ask(move)))
         .isEqualTo(new Outcome.Refused(Outcome.Reason.NODE_DOWN, 3));
 
