@@ -10,6 +10,7 @@ import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
+import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import dev.piecewise.store.server.node.Remains;
 import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
@@ -83,8 +84,19 @@ final class ForcedRecovery {
    */
   private boolean lossDeclared;
 
-  /** Whether the directory has been restarted without the lost nodes, which cannot be undone. */
+  /**
+   * Whether this run has restarted the directory without a lost node, and must go through with
+   * that.
+   */
   private boolean pastReturn;
+
+  /** A term of the directory above this shows that this run's order to restart it was obeyed. */
+  private long directoryForcedAbove = Long.MAX_VALUE;
+
+  /**
+   * When the round began. This process may stand still for any time before it acts on that look.
+   */
+  private long lookedAtMillis;
 
   private boolean membersRestored;
 
@@ -127,10 +139,12 @@ final class ForcedRecovery {
 
   /** Returns what it is waiting for, or nothing once every group has a leader. */
   private Optional<String> round() throws InterruptedException {
+    lookedAtMillis = System.currentTimeMillis();
     for (int node : cluster.reports().keySet()) {
       states.put(node, ask(node, List.of("LOST"), lost));
-      requireUnheard(states.get(node));
     }
+    pastReturn = states.values().stream().anyMatch(this::hasLeftOutALostNode);
+    states.values().forEach(this::requireUnheard);
     RecoveryState newest =
         states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
     if (newest.epoch() == Chart.NONE.epoch()) {
@@ -171,6 +185,20 @@ final class ForcedRecovery {
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /**
+   * Whether the directory's log has been restarted without a lost node that the topology gives it.
+   */
+  private boolean hasLeftOutALostNode(RecoveryState state) {
+    List<Integer> lostHosts =
+        state.groups().stream()
+            .filter(it -> it.group() == Group.DIRECTORY)
+            .flatMap(it -> it.hosts().stream().filter(lost::contains))
+            .toList();
+    return state.replicas().stream()
+        .filter(log -> log.group() == Group.DIRECTORY && log.term() > directoryForcedAbove)
+        .anyMatch(log -> !log.voters().containsAll(lostHosts));
   }
 
   private void requireOneHistory(SurvivingReplicas survivors) {
@@ -287,7 +315,7 @@ final class ForcedRecovery {
     if (!lost.containsAll(directory.group().hosts())) {
       if (isDue(directory)) {
         force(directory);
-        pastReturn = true;
+        directoryForcedAbove = Math.min(directoryForcedAbove, highestFor(directory));
         lossDeclared = false;
         removal = null;
       }
@@ -367,15 +395,19 @@ final class ForcedRecovery {
 
   private void force(SurvivingReplicas survivors) {
     int group = survivors.group().group();
-    int from = survivors.best().orElseThrow().node();
-    listener.forcing(new Forced(group, from, survivors.nodes(), survivors.loss()));
-    // An earlier recovery may be known only to folders that are not here. The clock orders the two.
-    long highest = Math.max(survivors.highestNumber(), System.currentTimeMillis() << CLOCK_SHIFT);
+    ReplicaLog best = survivors.best().orElseThrow();
+    listener.forcing(new Forced(group, best.node(), survivors.nodes(), survivors.loss()));
+    String step = survivors.needsSalvage() ? "SALVAGE" : "FORCE";
     ask(
-        from,
-        List.of(survivors.needsSalvage() ? "SALVAGE" : "FORCE", group, highest),
+        best.node(),
+        List.of(step, group, best.term(), best.stored(), highestFor(survivors)),
         survivors.nodes());
     leaderlessSince.remove(group);
+  }
+
+  /** Another recovery may be known only to folders that are not here. The clock orders the two. */
+  private long highestFor(SurvivingReplicas survivors) {
+    return Math.max(survivors.highestNumber(), lookedAtMillis << CLOCK_SHIFT);
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {

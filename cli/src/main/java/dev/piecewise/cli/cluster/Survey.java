@@ -53,10 +53,7 @@ public record Survey(
     askAll(given, idsFrom(0, given), patience, reports);
     Atlas atlas = latestAtlas(given, patience, reports);
     int known = given.nodes().size();
-    List<ClusterConfig.Member> listed = given.withRemovalsOf(atlas.config()).nodes();
-    ClusterConfig config =
-        given.withNodes(
-            Stream.concat(listed.stream(), atlas.config().nodes().stream().skip(known)).toList());
+    ClusterConfig config = given.joinedBy(atlas.config());
     reports.keySet().removeIf(id -> config.node(id).removed());
     askAll(config, idsFrom(known, config), patience, reports);
     return new Survey(config, atlas, reports, List.of());

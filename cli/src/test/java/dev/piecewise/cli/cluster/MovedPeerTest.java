@@ -3,6 +3,8 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
@@ -48,6 +50,55 @@ class MovedPeerTest {
       nodes.join(2, 0);
       nodes.awaitAllUp();
       assertThat(nodes.call(2, "MSET", "a", "2", "b", "2")).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+
+  @Test
+  void aLocalClusterResumesOnAnotherPort() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      cluster.killAll();
+
+      cluster.run("up", "--port", Ports.freeFor(3)).succeeds();
+
+      assertThat(cluster.run("status").out()).contains("1 healthy");
+    }
+  }
+
+  /** The topology has the old address of a node that joined, until the directory serves again. */
+  @Test
+  void allNodesTakeNewAddressesOnAnOperatorsWord() throws Exception {
+    int port = Ports.freeFor(4);
+    var before = List.of(Ports.member(0, port, false), Ports.member(1, port, false).asJoined());
+    var after = List.of(Ports.member(2, port, false), Ports.member(3, port, false).asJoined());
+    var config = new ClusterConfig("books", 1, before.subList(0, 1), null);
+    try (var nodes = new SeparateNodes(dir, config)) {
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      nodes.describe(config.withNodes(before));
+      nodes.join(1, 0);
+      nodes.await(
+          "both nodes hold the directory", () -> nodes.status().directoryReplicas().size() == 2);
+      nodes.awaitAllUp();
+      assertThat(nodes.call(0, "SET", "a", "1")).isEqualTo(new Reply.Status("OK"));
+      nodes.killAll();
+
+      nodes.describe(config.withNodes(after));
+      nodes.start(0);
+      nodes.start(1);
+      nodes.await(
+          "both nodes answer", () -> Survey.of(config.withNodes(after)).reports().size() == 2);
+      Verb.run(
+              "recover",
+              "--connect",
+              after.getFirst().client(),
+              "--accept-data-loss",
+              "--timeout",
+              "90s")
+          .succeeds();
+
+      nodes.awaitAllUp();
+      assertThat(nodes.call(1, "GET", "a")).isEqualTo(new Reply.Bulk("1"));
     }
   }
 }

@@ -533,7 +533,14 @@ class RecoverTest {
         while (cluster.marks("forced restart", 0) == 0) {
           assertThat(Instant.now()).as("the directory is forced").isBefore(end);
           long highest = System.currentTimeMillis() << 20;
-          operator.call("PIECEWISE", "RECOVER", "FORCE", "-1", Long.toString(highest), "0");
+          var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "WAITING");
+          RecoveryState.ReplicaLog log =
+              Json.read(state.text(), RecoveryState.class).replicas().stream()
+                  .filter(it -> it.group() == -1)
+                  .findAny()
+                  .orElseThrow();
+          String order = "PIECEWISE RECOVER FORCE -1 %d %d %d 0";
+          operator.call(List.of(order.formatted(log.term(), log.stored(), highest).split(" ")));
           Thread.sleep(100);
         }
       }

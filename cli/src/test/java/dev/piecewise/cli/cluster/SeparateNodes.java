@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 /** Nodes that are run as on separate machines: each by {@code node}, from a shared file. */
 final class SeparateNodes implements AutoCloseable {
   private final Path dir;
-  private final ClusterConfig config;
+  private ClusterConfig config;
   private final Map<Integer, Process> running = new HashMap<>();
 
   SeparateNodes(Path dir, ClusterConfig config) throws IOException {
@@ -32,8 +32,9 @@ final class SeparateNodes implements AutoCloseable {
     Folders.writeConfig(file(), config);
   }
 
-  /** Changes the file for later starts. The nodes' client addresses must stay. */
+  /** Changes the file for later starts. */
   void describe(ClusterConfig changed) throws IOException {
+    config = changed;
     Folders.writeConfig(file(), changed);
   }
 

@@ -64,6 +64,7 @@ public final class Host implements Machine<Object> {
    * For operators.
    *
    * @param informed whether it has learned a chart no older than its start, and has acted on it
+   * @param sure whether the directory has served since its start
    * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
    * @param strangers those of them that have answered with another history
    * @param groups those that it has a replica of and should
@@ -71,6 +72,7 @@ public final class Host implements Machine<Object> {
   public record Status(
       Chart chart,
       boolean informed,
+      boolean sure,
       List<Integer> awaited,
       List<Integer> strangers,
       List<Integer> groups) {}
@@ -84,6 +86,7 @@ public final class Host implements Machine<Object> {
   private final Setting setting;
   private final PlacementSettings settings;
   private final Tenants tenants = new Tenants();
+  private final Corroboration corroboration = new Corroboration();
 
   private Chart chart = Chart.NONE;
   private long durable = Chart.NONE.epoch();
@@ -125,6 +128,7 @@ public final class Host implements Machine<Object> {
     return new Status(
         chart,
         ready >= syncedAt,
+        sure,
         awaited,
         sync == null ? List.of() : sync.strangers(),
         tenants.staying());
@@ -217,15 +221,17 @@ public final class Host implements Machine<Object> {
       }
       case Tenancy.Estranged(int group) -> tenants.dismiss(group, true, context);
       case Tenancy.Uncorroborated(int group, List<Citation> cited) ->
-          cited.forEach(citation -> askToCorroborate(citation, group, context));
-      case Post.Corroborate(Citation citation, int node, int group) -> {
-        if (tenants.staying().contains(citation.shard())) {
+          corroboration.await(group, cited, context);
+      case Post.Holds(Citation place, int node) -> corroboration.hear(place, node, chart);
+      case Post.Corroborate(Citation origin, int node) -> {
+        if (tenants.isStaying(origin.shard())) {
           context.send(
-              Log.REPLICA.at(context.self().node(), Group.nameOf(citation.shard())),
-              new Log.Corroborate(citation, node, Group.nameOf(group)));
+              Log.REPLICA.at(context.self().node(), Group.nameOf(origin.shard())),
+              new Log.Corroborate(origin, node));
         }
       }
       case Tenancy.Left(int group) -> {
+        corroboration.forget(group);
         tenants.left(group, chart, context);
         settle(context);
         report(context);
@@ -239,6 +245,7 @@ public final class Host implements Machine<Object> {
     switch (reminder) {
       case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, chart));
       case Stored _, Tick _ when replaced -> {}
+      case Corroboration.Round() -> corroboration.round(chart, context);
       case Stored(long epoch) -> {
         durable = epoch;
         settle(context);
@@ -321,14 +328,6 @@ public final class Host implements Machine<Object> {
     if (chart.equals(Chart.NONE) && sync.mayTakeTheSeed()) {
       context.mark("founding chart taken");
       adopt(setting.seed(), eras, context);
-    }
-  }
-
-  /** The newcomers of a move too: it may have ended in the log, and not yet in the topology. */
-  private void askToCorroborate(Citation citation, int asker, Context context) {
-    var question = new Post.Corroborate(citation, context.self().node(), asker);
-    for (int node : chart.group(citation.shard()).map(Group::hosts).orElse(List.of())) {
-      context.send(Post.HOST.at(node), question);
     }
   }
 

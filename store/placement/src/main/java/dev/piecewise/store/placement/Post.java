@@ -87,8 +87,11 @@ public final class Post {
   /** Answers a {@link Query} of that incarnation with all that the node knows beyond it. */
   public record QueryReply(int node, long incarnation, News news) implements ToHost {}
 
-  /** For the replica of the cited shard, from that of a group on a node. */
-  public record Corroborate(Citation citation, int node, int group) implements ToHost {}
+  /** From a host, for the replica of the cited shard. See {@code Log.Corroborate}. */
+  public record Corroborate(Citation origin, int node) implements ToHost {}
+
+  /** The answer of that shard's member on a node. */
+  public record Holds(Citation place, int node) implements ToHost {}
 
   /** From an operator: these nodes are lost for good, so a {@link TopologySync} need not wait. */
   public record NodesLost(List<Integer> nodes) implements ToHost {

@@ -53,6 +53,8 @@ public final class Tenant implements Machine<Object> {
       case Log.Estranged() -> tellHost(new Tenancy.Estranged(groupOf(context)), context);
       case Log.Uncorroborated(var cited) ->
           tellHost(new Tenancy.Uncorroborated(groupOf(context), cited), context);
+      case Log.Holds(var place, int asker) ->
+          context.send(Post.HOST.at(asker), new Post.Holds(place, context.self().node()));
       case Log.Resumed(List<Origin> origins) -> {
         if (!isShard(context) && !leaving) {
           context.send(context.self(Post.DIRECTORY), new Post.Resumed(origins));

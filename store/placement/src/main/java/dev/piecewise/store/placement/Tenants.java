@@ -43,7 +43,11 @@ final class Tenants {
   }
 
   List<Integer> staying() {
-    return running.stream().filter(group -> !leaving.contains(group)).toList();
+    return running.stream().filter(this::isStaying).toList();
+  }
+
+  boolean isStaying(int group) {
+    return running.contains(group) && !leaving.contains(group);
   }
 
   void recover(Context context) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HostTest {
   private static final int SELF = 1;
   private static final int REMOVED = 2;
+  private static final Citation PLACE = new Citation(0, 1, 1, 1, 1);
 
   private final List<Object> addressees = new ArrayList<>();
   private final List<Object> timers = new ArrayList<>();
@@ -52,10 +54,29 @@ class HostTest {
         new Chart(
             1, founding.members(), List.of(founding.group(Group.DIRECTORY).orElseThrow(), moving));
 
-    startOn(chart)
-        .receive(new Tenancy.Uncorroborated(1, List.of(new Citation(0, 1, 1, 1, 1))), context());
+    Host host = startOn(chart);
+    host.receive(new Tenancy.Uncorroborated(1, List.of(PLACE)), context());
+    host.remind(timers.getLast(), context());
 
     assertThat(addressees).containsExactly(Post.HOST.at(0), Post.HOST.at(newcomer));
+  }
+
+  @Test
+  void oneQuestionServesAllReplicasAndEachHearsOnlyOfWhatIsHeld() {
+    Host host = startOn(founding(REMOVED));
+    for (int group = 1; group <= 100; group++) {
+      host.receive(new Tenancy.Uncorroborated(group, List.of(PLACE.after(group))), context());
+    }
+    host.remind(timers.getLast(), context());
+    assertThat(addressees).containsExactly(Post.HOST.at(0));
+
+    addressees.clear();
+    host.receive(new Post.Holds(PLACE.after(2), 0), context());
+    host.receive(new Post.Holds(PLACE.after(100), REMOVED), context());
+    host.remind(timers.getLast(), context());
+
+    assertThat(addressees)
+        .containsExactly(Log.REPLICA.at(SELF, "1"), Log.REPLICA.at(SELF, "2"), Post.HOST.at(0));
   }
 
   private void tickOnce() {

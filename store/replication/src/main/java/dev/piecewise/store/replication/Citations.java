@@ -1,11 +1,13 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The latest {@link Citation} of each shard in a log, stored with the entries that make it.
@@ -19,6 +21,12 @@ final class Citations {
 
   private final TreeMap<Integer, Citation> latest = new TreeMap<>();
 
+  /** The shards that have shown, since this replica started, that they hold their latest. */
+  private final TreeSet<Integer> corroborated = new TreeSet<>();
+
+  /** Whether the owner knows of all the others. */
+  private boolean asked;
+
   Citations(Disk disk) {
     for (var row : disk.scan(ROWS, END, Integer.MAX_VALUE)) {
       var citation = (Citation) row.value();
@@ -28,6 +36,27 @@ final class Citations {
 
   List<Citation> all() {
     return List.copyOf(latest.values());
+  }
+
+  boolean areCorroborated() {
+    return corroborated.size() == latest.size();
+  }
+
+  List<Citation> uncorroborated() {
+    return latest.values().stream().filter(it -> !corroborated.contains(it.shard())).toList();
+  }
+
+  void askOnce(Context context) {
+    if (!asked) {
+      asked = true;
+      context.send(context.self(Log.OWNER), new Log.Uncorroborated(uncorroborated()));
+    }
+  }
+
+  void corroborate(List<Citation> held) {
+    held.stream()
+        .filter(it -> it.equals(latest.get(it.shard())))
+        .forEach(it -> corroborated.add(it.shard()));
   }
 
   void append(Entry entry, List<Disk.Change> changes) {
@@ -42,6 +71,7 @@ final class Citations {
   void clear(List<Disk.Change> changes) {
     if (!latest.isEmpty()) {
       latest.clear();
+      corroborated.clear();
       changes.add(new Disk.DeleteRange(ROWS, END));
     }
   }
@@ -49,6 +79,8 @@ final class Citations {
   private void add(List<Citation> cited, List<Disk.Change> changes) {
     for (Citation citation : cited) {
       Citation later = latest.merge(citation.shard(), citation, Citation::orLater);
+      corroborated.remove(citation.shard());
+      asked = false;
       changes.add(new Disk.Put(ROWS.concat(Bytes.ofLong(later.shard())), later));
     }
   }

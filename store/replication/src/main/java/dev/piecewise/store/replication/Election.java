@@ -2,7 +2,6 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -80,8 +79,8 @@ final class Election {
     await(context);
     if (mayStand()) {
       enter(Phase.POLLING);
-      if (!self.uncorroborated().isEmpty()) {
-        context.send(context.self(Log.OWNER), new Log.Uncorroborated(self.uncorroborated()));
+      if (!self.isCorroborated()) {
+        log.citations().askOnce(context);
       }
       tellOthers(ownPoll(), context);
       onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
@@ -238,7 +237,7 @@ final class Election {
       contradicted = true;
       return false;
     }
-    if (witness.node() == self.node() && !self.uncorroborated().isEmpty()) {
+    if (witness.node() == self.node() && !self.isCorroborated()) {
       context.mark("log cites what no shard has corroborated");
       return false;
     }

@@ -1,7 +1,6 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Interface;
-import dev.piecewise.store.contracts.log.Citation;
 import java.util.List;
 import java.util.Optional;
 
@@ -89,7 +88,4 @@ public final class Raft {
 
   /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
   public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}
-
-  /** From a member of another log, in answer to {@code Log.Corroborate}. */
-  public record Corroborated(Citation citation) implements Message {}
 }

@@ -84,9 +84,9 @@ public final class Replica implements Machine<Object> {
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
-        leader != null || follower != null
+        leader != null || follower != null || self.isCorroborated()
             ? List.of()
-            : self.uncorroborated().stream().map(Citation::shard).toList(),
+            : log.citations().uncorroborated().stream().map(Citation::shard).toList(),
         !client.isWhole(),
         restart != null,
         log.members(),
@@ -221,22 +221,36 @@ public final class Replica implements Machine<Object> {
         self.becomeListed(listing);
         onStandingChanged(context);
       }
-      case Log.Corroborate(var citation, int node, String name) -> {
-        if (log.members().includes(self.node()) && log.corroborates(citation)) {
-          context.send(Raft.PEER.at(node, name), new Raft.Corroborated(citation));
+      case Log.Corroborate(var origin, int node) -> {
+        if (log.members().includes(self.node())) {
+          log.reachSince(origin)
+              .ifPresent(it -> context.send(context.self(Log.OWNER), new Log.Holds(it, node)));
         }
       }
-      case Log.ForceRestart force -> {
-        boolean leaderless = leader == null && follower == null;
-        boolean due = force.salvage() ? !client.isReigning() : leaderless && client.isWhole();
-        if (due && restart == null) {
-          dropRole(context);
-          election.end();
-          context.cancel(Plain.TIMEOUT);
-          restart = ForcedRestart.begin(force, self, log, client, context);
+      case Log.Corroborated(var cited) -> {
+        log.citations().corroborate(cited);
+        if (self.isCorroborated()) {
+          onStandingChanged(context);
         }
       }
+      case Log.ForceIfUnchanged(long term, long stored, var order) -> {
+        if (stored == log.positionAt(log.lastIndex()) && (order.salvage() || term == self.term())) {
+          force(order, context);
+        }
+      }
+      case Log.ForceRestart order -> force(order, context);
       case Log.Retire _, Log.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
+    }
+  }
+
+  private void force(Log.ForceRestart order, Context context) {
+    boolean leaderless = leader == null && follower == null;
+    boolean due = order.salvage() ? !client.isReigning() : leaderless && client.isWhole();
+    if (due && restart == null) {
+      dropRole(context);
+      election.end();
+      context.cancel(Plain.TIMEOUT);
+      restart = ForcedRestart.begin(order, self, log, client, context);
     }
   }
 
@@ -280,11 +294,6 @@ public final class Replica implements Machine<Object> {
       case Raft.Disown(long term, long incarnation) -> {
         if (hasOwner && term == self.term() && incarnation == self.incarnation()) {
           context.send(context.self(Log.OWNER), new Log.Estranged());
-        }
-      }
-      case Raft.Corroborated(var citation) -> {
-        if (self.onCorroborated(citation)) {
-          onStandingChanged(context);
         }
       }
       case Raft.Reply reply -> {

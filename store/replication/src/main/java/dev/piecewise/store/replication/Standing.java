@@ -4,12 +4,10 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -42,9 +40,6 @@ final class Standing {
   private Log.Open opening;
 
   private boolean forced;
-
-  /** For each shard, the last citation that one of its members has corroborated. */
-  private final TreeMap<Integer, Citation> corroborated = new TreeMap<>();
 
   Standing(StoredLog log, Context context) {
     this.log = log;
@@ -109,20 +104,9 @@ final class Standing {
     return (listing != null || forced) && opening != null;
   }
 
-  /** What its log depends on and other shards may have lost. A running log has no such doubts. */
-  List<Citation> uncorroborated() {
-    return epoch != Registration.NO_EPOCH
-        ? List.of()
-        : log.cited().stream().filter(it -> !it.equals(corroborated.get(it.shard()))).toList();
-  }
-
-  /** Returns whether it was the last that this replica waited for. */
-  boolean onCorroborated(Citation citation) {
-    List<Citation> awaited = uncorroborated();
-    if (awaited.contains(citation)) {
-      corroborated.put(citation.shard(), citation);
-    }
-    return awaited.equals(List.of(citation));
+  /** Whether other shards still have what its log depends on. A running log has no such doubts. */
+  boolean isCorroborated() {
+    return epoch != Registration.NO_EPOCH || log.citations().areCorroborated();
   }
 
   /** The nodes that the topology says the log may count on. */

@@ -10,6 +10,7 @@ import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -259,28 +260,30 @@ final class StoredLog {
     return citations.all();
   }
 
+  Citations citations() {
+    return citations;
+  }
+
   /**
-   * Whether this log reached a place of its shard's, before it next went on from disks alone. An
-   * operator who has forced a restart since has given up whatever it lacks.
+   * The last place that this log reached after an origin, before it next went on from disks alone.
+   * An operator who has forced a restart since has given up whatever it lacks.
    */
-  boolean corroborates(Citation place) {
-    List<Origin> origins = history().origins();
-    if (origins.stream().anyMatch(it -> it.forced() && it.position() >= place.position())
-        || history().hasForgotten(place.originIndex())) {
-      return true;
+  Optional<Citation> reachSince(Citation origin) {
+    if (history().hasForgotten(origin.originIndex())) {
+      return Optional.of(origin.at(Long.MAX_VALUE, Long.MAX_VALUE));
     }
-    for (int i = 0; i < origins.size(); i++) {
-      if (origins.get(i).index() == place.originIndex()
-          && origins.get(i).incarnation() == place.originName()) {
-        boolean isLast = i == origins.size() - 1;
-        long end = isLast ? last : origins.get(i + 1).index() - 1;
-        long reached = isLast ? positionAt(last) : origins.get(i + 1).position();
-        // The tail of an earlier term may be long enough, and hold other commands.
-        return reached >= place.position()
-            && markAt(Math.max(end, base.index())).term() >= place.term();
+    long end = last;
+    long reached = positionAt(last);
+    for (Origin next : history().origins().reversed()) {
+      if (next.index() == origin.originIndex() && next.incarnation() == origin.originName()) {
+        return Optional.of(origin.at(markAt(Math.max(end, base.index())).term(), reached));
+      } else if (next.forced()) {
+        return Optional.of(origin.at(Long.MAX_VALUE, next.position()));
       }
+      end = next.index() - 1;
+      reached = next.position();
     }
-    return false;
+    return Optional.empty();
   }
 
   EntrySizes sizes() {

@@ -57,6 +57,15 @@ class CitationsTest {
   }
 
   @Test
+  void aReplicaAsksOnceHoweverLongItWaits() {
+    putTheVoterBack();
+
+    citer.restartAll();
+
+    assertThat(citer.node(0).askings).isOne();
+  }
+
+  @Test
   void norIfOtherCommandsHaveSinceTakenItsPosition() {
     putTheVoterBack();
     write(voter, "other", 3);

@@ -36,7 +36,7 @@ final class DrivenGroup {
   /** The group that its commands cite, if any. */
   DrivenGroup cited;
 
-  private DrivenGroup asker;
+  private final List<Citation> answers = new ArrayList<>();
 
   /** The first node leads. */
   DrivenGroup() {
@@ -60,6 +60,7 @@ final class DrivenGroup {
             || !node(node.status().leader()).status().elected()) {
           node.fire(Reminder.Plain.TIMEOUT);
         }
+        node.askToCorroborate();
         node.beat(1);
         if (node.estranged) {
           node.estranged = false;
@@ -99,6 +100,8 @@ final class DrivenGroup {
     int fetches;
     boolean estranged;
     Citation begun;
+    int askings;
+    private List<Citation> awaited = List.of();
 
     private final int id;
     private final Set<Object> timers = new HashSet<>();
@@ -114,6 +117,7 @@ final class DrivenGroup {
 
     void boot() {
       timers.clear();
+      awaited = List.of();
       incarnation++;
       replica = new Replica(ReplicationSettings.standard(), place, 0);
       replica.start(this);
@@ -176,15 +180,17 @@ final class DrivenGroup {
       }
     }
 
-    private void hear(Object message) {
-      replica.receive(message, this);
-    }
-
-    private void askToCorroborate(Citation citation) {
-      cited.asker = DrivenGroup.this;
-      cited.nodes.stream()
-          .filter(node -> !node.cutOff)
-          .forEach(node -> node.hear(new Log.Corroborate(citation, id, "")));
+    /** Does for the owner what a host does, in one round. */
+    private void askToCorroborate() {
+      for (Citation citation : awaited) {
+        cited.answers.clear();
+        cited.nodes.stream()
+            .filter(node -> !node.cutOff)
+            .forEach(node -> node.take(new Log.Corroborate(citation.origin(), id)));
+        if (cited.answers.stream().anyMatch(place -> place.covers(citation))) {
+          take(new Log.Corroborated(List.of(citation)));
+        }
+      }
     }
 
     ReplicaStatus status() {
@@ -201,9 +207,11 @@ final class DrivenGroup {
       switch (message) {
         case Log.Lead lead -> reign = lead.reign();
         case Log.Begins begins -> begun = begins.place();
-        case Log.Uncorroborated(var places) -> places.forEach(this::askToCorroborate);
-        case Raft.Corroborated answer ->
-            asker.work.add(() -> asker.nodes.get(to.node()).hear(answer));
+        case Log.Uncorroborated(var places) -> {
+          awaited = places;
+          askings++;
+        }
+        case Log.Holds holds -> answers.add(holds.place());
         case Log.Fetch _ -> fetches++;
         case Log.Estranged _ -> estranged = true;
         case Log.Apply(long at, Object command) -> {

@@ -11,7 +11,23 @@ package dev.piecewise.store.contracts.log;
  */
 public record Citation(int shard, long originIndex, long originName, long term, long position) {
   public Citation after(long commands) {
-    return new Citation(shard, originIndex, originName, term, position + commands);
+    return at(term, position + commands);
+  }
+
+  /** The start of this one's origin, which every place since then covers. */
+  public Citation origin() {
+    return at(0, 0);
+  }
+
+  /** Another place since the same origin. */
+  public Citation at(long otherTerm, long otherPosition) {
+    return new Citation(shard, originIndex, originName, otherTerm, otherPosition);
+  }
+
+  /** Whether a log that holds this place holds the other too. */
+  public boolean covers(Citation other) {
+    // The tail of an earlier term may be long enough, and hold other commands.
+    return origin().equals(other.origin()) && term >= other.term && position >= other.position;
   }
 
   /** Of two citations of one shard, the one that stands for both. */

@@ -179,14 +179,23 @@ public final class Log {
   }
 
   /**
-   * From the owner, for another log's replica, which is told if this is a member that holds the
-   * place.
+   * An order that is void if the replica has changed since the operator looked at it, for the log
+   * may then have been recovered already. A salvage ignores the term, since a log without a table
+   * goes on electing leaders.
    *
-   * @param node the asker's
-   * @param name the asker's
+   * @param stored the position at the end of its log
    */
-  public record Corroborate(Citation citation, int node, String name)
-      implements Request, AboutCitations {}
+  public record ForceIfUnchanged(long term, long stored, ForceRestart order) implements Request {}
+
+  /** From the owner, for a node: how far has this log come since a {@link Citation#origin}? */
+  public record Corroborate(Citation origin, int node) implements Request, AboutCitations {}
+
+  /** From the owner: a member of each of these shards holds the place. */
+  public record Corroborated(List<Citation> cited) implements Request, AboutCitations {
+    public Corroborated {
+      cited = List.copyOf(cited);
+    }
+  }
 
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
@@ -210,7 +219,13 @@ public final class Log {
     }
   }
 
-  /** The replica cannot be elected until the logs that it cites have corroborated these. */
+  /** A member's answer to {@link Corroborate}: the last place that it holds. */
+  public record Holds(Citation place, int node) implements ToOwner, AboutCitations {}
+
+  /**
+   * The replica cannot be elected until the logs that it cites have corroborated these. It says so
+   * once, and again only if they change.
+   */
   public record Uncorroborated(List<Citation> cited) implements ToOwner, AboutCitations {
     public Uncorroborated {
       cited = List.copyOf(cited);

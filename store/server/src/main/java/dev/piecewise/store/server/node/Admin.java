@@ -48,13 +48,15 @@ final class Admin implements AutoCloseable {
           new LinkedBlockingQueue<>(MOST_WAITING),
           Thread.ofPlatform().daemon().name("admin").factory());
   private final ClusterConfig config;
+  private final Provenance provenance;
   private final Path folder;
   private final Node node;
   private final Petitions petitions;
   private final ProgressHistory history;
   private final Reconciliations reconciliations;
 
-  Admin(ClusterConfig config, Path folder, Node node) {
+  Admin(ClusterConfig config, Provenance provenance, Path folder, Node node) {
+    this.provenance = provenance;
     this.config = config;
     this.folder = folder;
     this.node = node;
@@ -68,7 +70,7 @@ final class Admin implements AutoCloseable {
     String question = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
     boolean alone = words.size() == 1;
     return switch (question) {
-      case String it when alone && it.equals("CONFIG") -> inJson(() -> atlas().config());
+      case String it when alone && it.equals("CONFIG") -> inJson(this::addresses);
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
@@ -95,6 +97,14 @@ final class Admin implements AutoCloseable {
 
   Host.Status host() {
     return node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
+  }
+
+  /**
+   * Only a directory that serves can put new addresses in the topology, and that may take a verb.
+   */
+  private ClusterConfig addresses() {
+    ClusterConfig charted = atlas().config();
+    return provenance == Provenance.OPERATOR && !host().sure() ? config.joinedBy(charted) : charted;
   }
 
   private Atlas atlas() {

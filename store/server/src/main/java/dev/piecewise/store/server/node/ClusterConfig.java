@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What every node of a cluster is told. The name, the first number of shards and which nodes first
@@ -191,7 +192,7 @@ public record ClusterConfig(
   }
 
   /** With those nodes marked as removed that are so in another description of this cluster. */
-  public ClusterConfig withRemovalsOf(ClusterConfig other) {
+  private ClusterConfig withRemovalsOf(ClusterConfig other) {
     var marked = new ArrayList<>(nodes);
     for (int id = 0; id < Math.min(nodes.size(), other.nodes.size()); id++) {
       if (other.node(id).removed()) {
@@ -199,6 +200,13 @@ public record ClusterConfig(
       }
     }
     return withNodes(marked);
+  }
+
+  /** With the nodes that only another description of this cluster has, and with its removals. */
+  public ClusterConfig joinedBy(ClusterConfig other) {
+    return withNodes(
+        Stream.concat(withRemovalsOf(other).nodes.stream(), other.nodes.stream().skip(nodes.size()))
+            .toList());
   }
 
   public ClusterConfig named(String other) {

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER SPLIT parent epoch
  * PIECEWISE RECOVER DIRECTORY epoch node…
- * PIECEWISE RECOVER FORCE|SALVAGE group highest node…
+ * PIECEWISE RECOVER FORCE|SALVAGE group term stored highest node…
  * </pre>
  */
 record RecoveryAdmin(Node node, Chart founding) {
@@ -78,12 +78,14 @@ record RecoveryAdmin(Node node, Chart founding) {
       var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
       node.send(Post.HOST.at(node.id()), order);
-    } else if ((step.equals("FORCE") || step.equals("SALVAGE")) && words.size() > 3) {
+    } else if ((step.equals("FORCE") || step.equals("SALVAGE")) && words.size() > 5) {
+      var order =
+          new Log.ForceRestart(
+              idsFrom(5, words), Long.parseLong(words.get(4)), step.equals("SALVAGE"));
       force(
           Integer.parseInt(words.get(1)),
-          Long.parseLong(words.get(2)),
-          idsFrom(3, words),
-          step.equals("SALVAGE"));
+          new Log.ForceIfUnchanged(
+              Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
           "RECOVER takes WAITING, LOG, ROWS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
@@ -124,12 +126,13 @@ record RecoveryAdmin(Node node, Chart founding) {
     return new RemainsReader(node, Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
   }
 
-  private void force(int group, long highest, List<Integer> members, boolean salvage) {
+  private void force(int group, Log.ForceIfUnchanged request) {
+    List<Integer> members = request.order().members();
     ClusterConfig.require(members.contains(node.id()), "this node must be among the members");
-    ClusterConfig.require(highest < HIGHEST, "that position is out of range");
+    ClusterConfig.require(request.order().highest() < HIGHEST, "that position is out of range");
     String name = Group.nameOf(group);
     LOG.warn("An operator restarts the log of group {} from this node, with {}.", name, members);
-    node.send(Log.REPLICA.at(node.id(), name), new Log.ForceRestart(members, highest, salvage));
+    node.send(Log.REPLICA.at(node.id(), name), request);
   }
 
   private static List<Integer> idsFrom(int first, List<String> words) {

@@ -75,9 +75,14 @@ public final class StoreNode implements AutoCloseable {
     node.exclude(_ -> true, TOPOLOGY);
   }
 
-  /** A clone of a whole disk passes for the same folder, but it needs an address of its own. */
+  /**
+   * A clone of a whole disk passes for the same folder, but it needs an address of its own. A local
+   * cluster may change its port, and no other machine can take part in one.
+   */
   private long place() {
-    return node.place() + config.node(node.id()).addresses().peer().hashCode();
+    Address peer = config.node(node.id()).peer();
+    String address = peer.host().startsWith("127.") ? peer.host() : peer.toString();
+    return node.place() + address.hashCode();
   }
 
   private AddressBook.Listener membership(NodeSettings settings) {
@@ -197,7 +202,7 @@ public final class StoreNode implements AutoCloseable {
             folder,
             it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));
     try {
-      started.serve(new OperatorToken(secret));
+      started.serve(provenance, new OperatorToken(secret));
       return started;
     } catch (StartRefused refusal) {
       started.close();
@@ -205,12 +210,12 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  private void serve(OperatorToken token) {
+  private void serve(Provenance provenance, OperatorToken token) {
     node.start(wiring.machines());
     // Its replicas catch up meanwhile.
     Rehearsal.holdIfDue(folder);
     Address address = config.node(node.id()).client();
-    admin = new Admin(config, folder, node);
+    admin = new Admin(config, provenance, folder, node);
     var settings =
         new DoorSettings(
             address.resolve(),

@@ -141,8 +141,9 @@ public final class LogModel implements SharedModel<Log.Request> {
         }
       }
       case Log.Listed _ -> {}
-      case Log.Corroborate _ -> {}
-      case Log.ForceRestart _ -> throw new UnexpectedInput("no promise spans a forced restart");
+      case Log.Corroborate _, Log.Corroborated _ -> {}
+      case Log.ForceRestart _, Log.ForceIfUnchanged _ ->
+          throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire _ -> replica.retiring = true;
       case Log.Closed() -> {
         Require.ofSender(replica.closing, "Closed answers Closing");
