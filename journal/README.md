@@ -117,6 +117,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B142 | [After some thirty lost answers, votes piled up for the rest of an outage](bug-142-thinning-gives-up.md) | Fixed |
 | B145 | [After a power cut, two shards that had just moved waited for each other for good](bug-145-two-moves-wait-for-each-other.md) | Fixed |
 | B146 | [Old disks of a shard's members served while its move was ending](bug-146-old-members-elect-in-mid-move.md) | Fixed |
+| B147 | [After a restart of all, the questions about citations swamped the nodes](bug-147-questions-swamp-a-restart.md) | Fixed |
+| B148 | [A `recover` that had been suspended restarted shards that were long recovered](bug-148-late-orders-of-recover.md) | Fixed |
+| B149 | [A backup could not be restored at new addresses](bug-149-restore-at-new-addresses.md) | Fixed |
+| B163 | [A local cluster did not resume on another port](bug-163-another-port.md) | Fixed |
+| B164 | [A `WATCH` from before `recover` missed a write from after it](bug-164-watch-across-a-recovery.md) | Fixed |
+| B169 | [A backup that was copied over its folder was not restored](bug-169-backup-copied-over-a-folder.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
 | B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

@@ -379,3 +379,12 @@ It agrees with the judgements above, and adds these.
 | `conform` always uses the model that thins | That model may tell a *coordinator* `Forgotten` about any part that it no longer holds. It used to need a seal from the other shards. So a vote that is forgotten too soon shows only if a fellow asks, and otherwise costs an `-INDOUBT`. The checks without `thins` are as before | In `ShardModel.mayThin`, demand of a coordinator's question too that the prepare's other slots are clear. This was not tried |
 | `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes now send messages that no check sends, and a wrong citation passes. Only `CitationsTest`, `HostTest` and `RestoreTest` guard them | Give the replicas of one whole-system check their shard, with the invariant that a cited place is committed |
 | `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case has `AbsencesTest`, and no test on real processes | Keep the twelve nodes as a case that must pass |
+
+# For B146 to B149, B163, B164 and B169
+
+| Change | Why |
+|---|---|
+| `RecoverTest` sends its own `FORCE` with the term and position that it has just read | The order has those words now. The loop and its deadline are the same |
+| `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
+| `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
+| `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |

@@ -73,6 +73,7 @@ final class DataFolder implements AutoCloseable {
     try {
       Folders.occupy(folder);
       lock();
+      Place.requireUnmixed(folder);
       ownership.claim(
           Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
       if (replicated) {

@@ -28,26 +28,58 @@ final class Place {
 
   /** The number of a folder that this process has locked. */
   static long of(Path folder) throws IOException {
-    List<Path> markers;
-    try (Stream<Path> files = Files.list(folder)) {
-      markers = files.filter(file -> name(file).matches(PREFIX + "[0-9a-f]{16}-.*")).toList();
+    List<Path> markers = markersIn(folder);
+    boolean isOriginal = !markers.isEmpty() && originalsAmong(markers) == markers.size();
+    long number = isOriginal ? numberOf(markers.getFirst()) : new SecureRandom().nextLong();
+    if (!isOriginal) {
+      // A crash must not leave these beside the new one.
+      delete(markers, folder);
     }
-    long number = markers.isEmpty() ? 0 : numberOf(markers.getFirst());
-    boolean isOriginal = !markers.isEmpty();
-    for (Path marker : markers) {
-      isOriginal &= name(marker).equals(nameFor(number, marker));
-    }
-    number = isOriginal ? number : new SecureRandom().nextLong();
     Path draft = folder.resolve(DRAFT);
     Files.deleteIfExists(draft);
     Files.createFile(draft);
     Files.move(draft, folder.resolve(nameFor(number, draft)), ATOMIC_MOVE);
     Folders.force(folder);
+    if (isOriginal) {
+      delete(markers, folder);
+    }
+    return number;
+  }
+
+  /**
+   * A backup that is copied over a folder leaves the newer files in it, and so restores nothing.
+   */
+  static void requireUnmixed(Path folder) throws IOException {
+    List<Path> markers = markersIn(folder);
+    int originals = originalsAmong(markers);
+    if (originals > 0 && originals < markers.size()) {
+      throw new StartRefused(
+          "A backup has been copied over the files in "
+              + folder
+              + ", so it holds a mixture of both. Move it away, and copy the backup to an empty"
+              + " folder.");
+    }
+  }
+
+  private static List<Path> markersIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> name(file).matches(PREFIX + "[0-9a-f]{16}-.*")).toList();
+    }
+  }
+
+  private static int originalsAmong(List<Path> markers) throws IOException {
+    int originals = 0;
+    for (Path marker : markers) {
+      originals += name(marker).equals(nameFor(numberOf(marker), marker)) ? 1 : 0;
+    }
+    return originals;
+  }
+
+  private static void delete(List<Path> markers, Path folder) throws IOException {
     for (Path marker : markers) {
       Files.delete(marker);
     }
     Folders.force(folder);
-    return number;
   }
 
   private static long numberOf(Path marker) {

@@ -2,6 +2,7 @@ package dev.piecewise.runtime;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,19 @@ class PlaceTest {
     Place.of(folder);
     copy(backup, folder);
     assertThat(Place.of(folder)).isNotEqualTo(number);
+  }
+
+  @Test
+  void suchAMixtureIsRefusedButAPlainCopyIsNot() throws IOException {
+    Place.of(folder);
+    copy(folder, backup);
+    Place.of(folder);
+    copy(backup, folder);
+
+    Place.requireUnmixed(backup);
+    assertThatThrownBy(() -> Place.requireUnmixed(folder))
+        .isInstanceOf(StartRefused.class)
+        .hasMessageContaining("copied over");
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -15,6 +15,7 @@ final class Keyspace {
   private final Workspace workspace;
   private final Outbox outbox;
   private Judge judge;
+  private VersionMask mask = VersionMask.NONE;
   private long keys;
 
   /** Null unless a split is counting the keys that it copies. */
@@ -33,6 +34,18 @@ final class Keyspace {
 
   void recover(Stored.Census census) {
     keys = census.keys();
+  }
+
+  void recover(Stored.LastLoss loss) {
+    mask = new VersionMask(loss.name());
+  }
+
+  /** The table's own log has lost writes, which counts for more than any loss that it inherits. */
+  void noteLoss(long name) {
+    if (name != mask.lastLoss()) {
+      mask = new VersionMask(name);
+      outbox.put(RowKeys.LAST_LOSS, new Stored.LastLoss(name));
+    }
   }
 
   Judge judge() {
@@ -55,7 +68,7 @@ final class Keyspace {
   }
 
   Vote vote(Part part) {
-    return judge.vote(part, workspace::cell, workspace::outcome);
+    return mask.vote(part, it -> judge.vote(it, workspace::cell, workspace::outcome));
   }
 
   /** Makes the writes of a part on which {@code voter} said yes. */

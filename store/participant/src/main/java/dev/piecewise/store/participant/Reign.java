@@ -47,6 +47,9 @@ final class Reign {
   /** Whether the table must be mended before anything is recovered from it. */
   private boolean torn;
 
+  /** See {@link Table.Begins}. */
+  private long forcedAt;
+
   private boolean undecidedScanned;
   private int recoveriesLeft;
   private boolean batchesDue;
@@ -84,6 +87,7 @@ final class Reign {
 
   void begins(Table.Begins begins) {
     desk.outbox.begins(begins);
+    forcedAt = begins.forcedAt();
   }
 
   void onTorn() {
@@ -495,6 +499,7 @@ final class Reign {
         case Stored.AgingProgress progress -> aging.ifPresent(it -> it.recover(progress));
         case Stored.ForgettingProgress progress -> forgetting.recover(progress);
         case Stored.Thinned thinned -> thinning.recover(thinned);
+        case Stored.LastLoss loss -> desk.keyspace.recover(loss);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);
         case Stored.Bequest bequest -> splitting.recover(bequest, context);
@@ -517,6 +522,9 @@ final class Reign {
     undecidedScanned = true;
     if (!desk.estate.ownsAny()) {
       return;
+    }
+    if (forcedAt != 0) {
+      desk.keyspace.noteLoss(forcedAt);
     }
     recoveriesLeft = rows.size();
     for (Disk.Row row : rows) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * e cursor key     Deletion
  * f cursor id      Recorded
  * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
- * s name           Watermarks, Generation, and the progress of aging, forgetting and thinning
+ * s name           Watermarks, Generation, LastLoss, and the progress of upkeep
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
  * </pre>
@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 public final class RowKeys {
   static final Bytes WATERMARKS = Bytes.of("sw");
   static final Bytes GENERATION = Bytes.of("sg");
+  static final Bytes LAST_LOSS = Bytes.of("sl");
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
   static final Bytes THINNED = Bytes.of("st");
@@ -42,7 +43,7 @@ public final class RowKeys {
       List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link Settings.Upkeep}. */
-  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED);
+  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS);
 
   /** The range of rows that expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");

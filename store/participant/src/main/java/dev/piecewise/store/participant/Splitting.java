@@ -254,6 +254,10 @@ final class Splitting {
     var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
     changes.add(new Disk.Put(RowKeys.CENSUS, new Stored.Census(copy.keys())));
     changes.add(new Disk.Put(RowKeys.DEED, Stored.Deed.to(slots)));
+    if (isTransferring()) {
+      // An earlier child may have served these slots, and its writes are gone.
+      changes.add(new Disk.Put(RowKeys.LAST_LOSS, new Stored.LastLoss(courier.label().epoch())));
+    }
     desk.keyspace.part(isTransferring() ? 0 : copy.keys());
     copy = null;
     desk.estate.give(new ShardMap.Range(slots, courier.child(), courier.label().epoch()));

@@ -108,6 +108,9 @@ public sealed interface Stored extends Table.Sized {
   /** See {@link Judge}. */
   record Generation(long number, long expiredBelowMillis) implements Stored {}
 
+  /** See {@link VersionMask}. */
+  record LastLoss(long name) implements Stored {}
+
   /**
    * How far {@link Aging} has come, for the next leader.
    *

@@ -233,6 +233,48 @@ class ReconciliationTest {
     assertThat(store.tables.getFirst().rows).doesNotContainKey(Table.TORN);
   }
 
+  @Test
+  void aWatchFromBeforeALossSeesTheWriteThatTakesItsVersion() {
+    found(1, Map.of());
+    var before = new TreeMap<>(store.tables.getFirst().rows);
+    store.run(new Op.Add(UPPER_KEY, 1));
+    Op watch = watch(UPPER_KEY);
+
+    rollBack(0, before);
+    beginReign(77);
+    store.run(new Op.Add(UPPER_KEY, 5_000));
+    pass(1);
+
+    assertThat(ask(watch)).isInstanceOf(Vote.Declined.class);
+  }
+
+  @Test
+  void aWatchFromAfterALossOutlivesTheLogsMemoryOfItAndASplit() {
+    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("1"))));
+    beginReign(77);
+    Op watch = watch(UPPER_KEY);
+
+    beginReign(0);
+    assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
+    split();
+    assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
+  }
+
+  private void beginReign(long forcedAt) {
+    store.tables.getFirst().forcedAt = forcedAt;
+    store
+        .tables
+        .getFirst()
+        .beginNextReign(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
+    pass(1);
+  }
+
+  private Op watch(Bytes key) {
+    pass(1);
+    var version = (Result.Count) ((Vote.Yes) ask(new Op.Version(key))).results().getFirst();
+    return new Op.IfVersion(key, version.number());
+  }
+
   private void found(int shards, Map<Bytes, Cell> cells) {
     store = new SimulatedStore(shards, cells, SETTINGS);
     int follower = Simulation.FIRST_FOLLOWER;
@@ -312,8 +354,12 @@ class ReconciliationTest {
   }
 
   private Vote read(Bytes key) {
+    return ask(new Op.Get(key));
+  }
+
+  private Vote ask(Op op) {
     var votes = new ArrayList<Vote>();
-    store.read(Part.of(new Op.Get(key)), votes::addAll);
+    store.read(Part.of(op), votes::addAll);
     pass(2);
     return votes.getFirst();
   }

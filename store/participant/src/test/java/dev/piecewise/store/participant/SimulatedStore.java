@@ -169,6 +169,7 @@ final class SimulatedStore implements Machine<Object> {
   @Override
   public void receive(Object reply, Context context) {
     switch (reply) {
+      case Shard.CitableVote it -> receive(it.voted(), context);
       case Shard.Voted voted when dated.containsKey(voted.attempt()) ->
           dated.remove(voted.attempt()).accept(voted.vote());
       case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -35,6 +36,9 @@ final class SteadyTable implements Machine<Object> {
   final List<Boolean> leadKept = new ArrayList<>();
 
   private long reign = 1;
+
+  /** What it tells later reigns of a forced restart. */
+  long forcedAt;
 
   /** While set, it commits nothing. */
   boolean stalled;
@@ -71,6 +75,9 @@ final class SteadyTable implements Machine<Object> {
     uncommitted.clear();
     ripe.clear();
     reply(new Table.Lead(++reign), context);
+    if (forcedAt != 0) {
+      reply(new Table.Begins(new Citation(0, 1, 1, 1, 1), List.of(), forcedAt), context);
+    }
   }
 
   @Override

@@ -146,7 +146,13 @@ final class Delivery {
         long term = log.lastMark().term();
         var place =
             new Citation(shard.getAsInt(), origin.index(), origin.incarnation(), term, applied);
-        tell(new Log.Begins(place, log.cited()), context);
+        long forcedAt =
+            log.history().origins().stream()
+                .filter(Origin::forced)
+                .mapToLong(Origin::index)
+                .max()
+                .orElse(0);
+        tell(new Log.Begins(place, log.cited(), forcedAt), context);
       }
     }
   }

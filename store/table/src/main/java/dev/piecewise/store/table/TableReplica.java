@@ -128,8 +128,8 @@ public final class TableReplica implements Machine<Object> {
     switch (notice) {
       case Log.Apply(long position, Object command) -> apply(position, (Batch) command, context);
       case Log.Lead(long number) -> reign = new Reign(number, context);
-      case Log.Begins(var place, var cited) ->
-          context.send(context.self(Table.CLIENT), new Table.Begins(place, cited));
+      case Log.Begins(var place, var cited, long forcedAt) ->
+          context.send(context.self(Table.CLIENT), new Table.Begins(place, cited, forcedAt));
       case Log.Follow(int leader) -> {
         reign = null;
         int hint = leader == Log.NOBODY ? Table.NO_LEADER : leader;

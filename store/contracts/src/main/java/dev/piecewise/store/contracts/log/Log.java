@@ -244,8 +244,13 @@ public final class Log {
   /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
   public record Lead(long reign) implements Notice {}
 
-  /** Follows a {@link Lead}: the place after which its proposals go, and what the log cites. */
-  public record Begins(Citation place, List<Citation> cited) implements Notice, AboutCitations {
+  /**
+   * Follows a {@link Lead}: the place after which its proposals go, and what the log cites.
+   *
+   * @param forcedAt the index of its last forced restart, or 0 if it remembers none
+   */
+  public record Begins(Citation place, List<Citation> cited, long forcedAt)
+      implements Notice, AboutCitations {
     public Begins {
       cited = List.copyOf(cited);
     }

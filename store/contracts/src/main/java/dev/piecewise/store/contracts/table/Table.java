@@ -145,8 +145,9 @@ public final class Table {
    * commits {@code n} commands {@linkplain Citation#after after} this place.
    *
    * @param cited what the table depends on so far
+   * @param forcedAt names the last forced restart of its log, or is 0 if that remembers none
    */
-  public record Begins(Citation place, List<Citation> cited) implements Reply {
+  public record Begins(Citation place, List<Citation> cited, long forcedAt) implements Reply {
     public Begins {
       cited = List.copyOf(cited);
     }

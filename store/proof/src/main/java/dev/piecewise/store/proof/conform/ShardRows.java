@@ -66,6 +66,7 @@ final class ShardRows {
       }
       case Stored.Generation(long number, long expiredBelowMillis) ->
           judge = new Judge(number, judge.generationsKept(), expiredBelowMillis);
+      case Stored.LastLoss _ -> throw new Lost("the shard masks its versions since a recovery");
       case Stored.Watermarks stored -> marks = stored;
       case Stored.Deed stored -> deed = stored;
       default -> {}

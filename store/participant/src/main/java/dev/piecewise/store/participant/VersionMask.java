@@ -1,0 +1,50 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Vote;
+import java.util.ArrayList;
+import java.util.function.Function;
+
+/**
+ * A table that has lost writes gives their versions out again. So the versions that clients see are
+ * masked with the name of the last such loss, and no watch from before it holds. A child inherits
+ * the mask with its rows.
+ *
+ * @param lastLoss 0 if there has been none
+ */
+record VersionMask(long lastLoss) {
+  static final VersionMask NONE = new VersionMask(0);
+
+  /** Makes names that are close differ in the high bits, which a key's writes never reach. */
+  private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+  /** What a judge that knows only true versions says to a client. */
+  Vote vote(Part part, Function<Part, Vote> judge) {
+    if (equals(NONE)) {
+      return judge.apply(part);
+    }
+    Vote vote = judge.apply(new Part(part.claim(), part.ops().stream().map(this::unmask).toList()));
+    if (!(vote instanceof Vote.Yes yes)) {
+      return vote;
+    }
+    var results = new ArrayList<>(yes.results());
+    for (int index = 0; index < results.size(); index++) {
+      if (part.ops().get(index) instanceof Op.Version) {
+        results.set(index, new Result.Count(toggle(((Result.Count) results.get(index)).number())));
+      }
+    }
+    return new Vote.Yes(results);
+  }
+
+  private Op unmask(Op op) {
+    return op instanceof Op.IfVersion(var key, long version)
+        ? new Op.IfVersion(key, toggle(version))
+        : op;
+  }
+
+  private long toggle(long version) {
+    return version ^ (lastLoss * SPREAD);
+  }
+}
