@@ -1,12 +1,16 @@
 package dev.piecewise.store.server.door;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.Limits;
 import dev.piecewise.store.server.command.Parsed;
 import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RequestReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One client's requests from when they are read until they are answered, and what they weigh. */
 final class Backlog {
@@ -39,6 +43,9 @@ final class Backlog {
 
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
+
+  /** A key that is watched again is kept only once. */
+  private final Set<Bytes> watched = new HashSet<>();
 
   /** The refusals that wait for earlier replies. */
   private int refusals;
@@ -96,10 +103,17 @@ final class Backlog {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
     refusals -= entry.refusalsAfter;
-    if (reply.equals(Reply.QUEUED) || entry.request instanceof Call.Watch) {
+    if (reply.equals(Reply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
+    } else if (entry.request instanceof Call.Watch(List<Bytes> keys)) {
+      for (Bytes key : keys) {
+        if (watched.size() < Limits.TRANSACTION_KEYS && watched.add(key)) {
+          keptBytes += RequestReader.weight(List.of(key));
+        }
+      }
     } else if (entry.request instanceof Call.Control control && releases(control, reply)) {
       keptBytes = 0;
+      watched.clear();
     }
     return entry.refusalsAfter;
   }

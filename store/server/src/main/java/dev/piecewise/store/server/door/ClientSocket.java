@@ -21,10 +21,12 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,6 +55,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** How long a client may neither read nor be read before it is closed. */
   private static final int DEADLOCK_SECONDS = 30;
+
+  /** How long the input is still read, and thrown away, after the last reply. */
+  private static final int LINGER_SECONDS = 5;
 
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
@@ -93,6 +98,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean inputEnded;
   private boolean saidGoodbye;
+  private boolean lingering;
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
@@ -138,7 +144,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean wantsInput() {
     boolean readsAhead = stalledSeconds > 0 && hasRoomToReadAhead();
-    return !inputEnded && (readsAhead || (unparsed.isEmpty() && mayParse()));
+    return !inputEnded && (lingering || readsAhead || (unparsed.isEmpty() && mayParse()));
   }
 
   private boolean hasRoomToReadAhead() {
@@ -261,7 +267,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
-      proceed();
+      if (lingering) {
+        hangUp();
+      } else {
+        proceed();
+      }
     }
   }
 
@@ -300,8 +310,24 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
     } else if ((saidGoodbye || (inputEnded && unparsed.isEmpty())) && backlog.isEmpty()) {
       answeringItself = true;
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> hangUp());
     }
+  }
+
+  /**
+   * To close a socket with unread input would reset it, and drop the replies that are on their way.
+   */
+  private void hangUp() {
+    if (inputEnded || !channel.isActive() || !(channel instanceof DuplexChannel duplex)) {
+      var _ = channel.close();
+      return;
+    }
+    lingering = true;
+    var _ = duplex.shutdownOutput();
+    channel.config().setAutoRead(true);
+    Future<?> limit =
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    var _ = channel.closeFuture().addListener(_ -> limit.cancel(false));
   }
 
   /** Every earlier request has been answered, so any AUTH among them has taken effect. */

@@ -12,7 +12,9 @@ import java.util.List;
  */
 public final class RequestReader {
   public static final int MAX_WORD_BYTES = 1 << 20;
-  public static final int MAX_WORDS = 1 << 16;
+
+  /** Enough for a TXN with an id, a deadline, and 16,384 operations of four words. */
+  public static final int MAX_WORDS = 4 + (1 << 16);
 
   /** The largest transaction, with room for the words that are neither keys nor values. */
   public static final int MAX_REQUEST_BYTES = 9 << 20;

@@ -53,6 +53,40 @@ class FrontDoorTest {
   }
 
   @Test
+  void inputAfterNoiseDoesNotCostTheRepliesBeforeIt() throws Exception {
+    String value = "v".repeat(100_000);
+    client.send(set("a", value)).lines(1);
+
+    flood(client, "GET a\r\n".repeat(20) + "*x\r\n" + "INCR b\r\n".repeat(250_000));
+    // The node then ends the connection while the replies are still unread.
+    Thread.sleep(1_000);
+
+    assertThat(client.lines(42))
+        .endsWith(value, "-ERR Protocol error: invalid multibulk length", null);
+  }
+
+  @Test
+  void aKeyThatIsWatchedAgainIsCountedOnce() throws Exception {
+    client.send(("WATCH " + "k".repeat(1_000) + "\r\n").repeat(2_000)).lines(2_000);
+
+    assertThat(doorstep.connect().info("mem_clients_normal")).isLessThan(MEBIBYTE);
+  }
+
+  @Test
+  void aTransactionMayHaveTheMostOperationsOfTheLongestKind() throws IOException {
+    String head =
+        bulk("TXN")
+            + bulk("id")
+            + bulk("UNTIL")
+            + bulk(Long.toString(System.currentTimeMillis() + 600_000));
+    String op = bulk("ADDMIN") + bulk("a") + bulk("1") + bulk("0");
+
+    client.send("*" + (4 + 4 * 16_384) + "\r\n" + head + op.repeat(16_384));
+
+    assertThat(client.lines(1)).containsExactly("+COMMITTED");
+  }
+
+  @Test
   void helloChangesTheProtocolAtItsPlaceInThePipeline() throws IOException {
     client.send("GET a\r\nMULTI\r\nHELLO 3\r\nDISCARD\r\nGET a\r\nHELLO 3\r\nGET a\r\nQUIT\r\n");
     assertThat(client.in().lines())
