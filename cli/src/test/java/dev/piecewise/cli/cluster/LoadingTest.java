@@ -10,6 +10,7 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.CommandFiles;
+import dev.piecewise.store.server.node.StoreNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,22 @@ class LoadingTest {
     up("SET a 1\nDEL a\n").isRefused("command 2 of");
     up("SET a 1\n*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$40\r\nshort").isRefused("ends within a command");
     assertThat(dir.resolve("cluster/cluster.json")).doesNotExist();
+  }
+
+  @Test
+  void aSecondLoadLeavesTheFirstAlone() throws IOException {
+    var keys = new CommandFiles(List.of(Path.of(file("keys", "SET a 1\n"))));
+    String name = Cargo.nameFor("books", keys);
+    var config = new ClusterConfig(name, 1, List.of(Ports.member(0, 7400, false)), null);
+    Path data = dir.resolve("data");
+    Path scratch = data.resolve(Cargo.SCRATCH);
+
+    try (Cargo first = Cargo.pack(config, List.of(0), keys, scratch)) {
+      assertThatThrownBy(() -> Cargo.pack(config, List.of(0), keys, scratch))
+          .hasMessageContaining("in use by another load");
+
+      StoreNode.found(config, 0, data, Optional.of(first));
+    }
   }
 
   /** The digest would use the pipe up, and leave no keys to load. */

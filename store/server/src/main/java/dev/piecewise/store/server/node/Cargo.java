@@ -1,5 +1,8 @@
 package dev.piecewise.store.server.node;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.Folders;
 import dev.piecewise.runtime.disk.RowSorter;
@@ -10,6 +13,9 @@ import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.table.StoredTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +39,7 @@ public final class Cargo implements AutoCloseable {
   public static final String SCRATCH = ".piecewise-sorting";
 
   private static final String DIGEST_MARK = "+keys-";
+  private static final String ROWS = "rows";
   private static final long FIRST_POSITION = 1;
   private static final int UNWANTED = -1;
 
@@ -41,10 +48,36 @@ public final class Cargo implements AutoCloseable {
   }
 
   private final Path scratch;
+  private final FileChannel lock;
   private final Map<Integer, Path> tables = new ConcurrentHashMap<>();
 
-  private Cargo(Path scratch) {
+  private Cargo(Path scratch, FileChannel lock) {
     this.scratch = scratch;
+    this.lock = lock;
+  }
+
+  /** Two loads in one folder would erase each other's rows, and neither would notice. */
+  private static Cargo occupy(Path scratch) {
+    try {
+      Folders.create(scratch);
+      Path file = scratch.resolve("lock");
+      var lock = FileChannel.open(file, CREATE, WRITE);
+      if (!isGranted(lock) || !Files.exists(file)) {
+        lock.close();
+        throw new StartRefused(scratch.getParent() + " is in use by another load.");
+      }
+      return new Cargo(scratch, lock);
+    } catch (IOException failure) {
+      throw refusal(failure);
+    }
+  }
+
+  private static boolean isGranted(FileChannel lock) throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
   }
 
   /** The name that a cluster must have to be founded with these keys. */
@@ -63,9 +96,9 @@ public final class Cargo implements AutoCloseable {
    */
   public static Cargo pack(
       ClusterConfig config, List<Integer> nodes, KeySource source, Path scratch) {
-    var cargo = new Cargo(scratch);
+    Cargo cargo = occupy(scratch);
     try {
-      Folders.erase(scratch);
+      Folders.erase(scratch.resolve(ROWS));
       cargo.fill(config, nodes, source);
       return cargo;
     } catch (IOException | UncheckedIOException | RowSorter.RepeatedKey failure) {
@@ -83,7 +116,7 @@ public final class Cargo implements AutoCloseable {
             .mapToInt(
                 owner -> Collections.disjoint(owner.nodes(), nodes) ? UNWANTED : owner.shard())
             .toArray();
-    var sorter = new RowSorter(scratch, config.shards(), Wiring.codec());
+    var sorter = new RowSorter(scratch.resolve(ROWS), config.shards(), Wiring.codec());
     var keys = new AtomicLongArray(config.shards());
     inParallel(
         IntStream.range(0, source.parts()),
@@ -151,7 +184,7 @@ public final class Cargo implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    try (lock) {
       Folders.erase(scratch);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
