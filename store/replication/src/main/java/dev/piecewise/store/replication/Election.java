@@ -237,7 +237,9 @@ final class Election {
       contradicted = true;
       return false;
     }
-    if (witness.node() == self.node() && !self.isCorroborated()) {
+    // A candidate that is no member would not miss its own vote.
+    boolean speaksForItsLog = witness.node() == self.node() || !log.members().includes(self.node());
+    if (speaksForItsLog && !self.isCorroborated()) {
       context.mark("log cites what no shard has corroborated");
       return false;
     }

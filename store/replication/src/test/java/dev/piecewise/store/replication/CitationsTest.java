@@ -66,6 +66,18 @@ class CitationsTest {
   }
 
   @Test
+  void norUnderAReplicaThatHasLeftItAndNeedsNoVoteOfItsOwn() {
+    citer.node(0).take(new Log.ChangeMembers(citer.node(0).reign, List.of(1, 2), 1));
+    putTheVoterBack();
+
+    ALL.forEach(id -> citer.node(id).boot());
+    citer.node(0).fire(Reminder.Plain.TIMEOUT);
+
+    assertThat(ALL)
+        .allMatch(id -> citer.node(id).status().term() == citer.node(id).status().lastTerm());
+  }
+
+  @Test
   void norIfOtherCommandsHaveSinceTakenItsPosition() {
     putTheVoterBack();
     write(voter, "other", 3);
