@@ -42,4 +42,4 @@ other log, which takes no requests from afar, and every restart of all stopped. 
 **Review.** An independent review reran the script with copied files: no shard serves. It saw the test fail when every folder has the same place.
 A second review, of the citations, found and fixed a false stop, [B145](bug-145-two-moves-wait-for-each-other.md).
 A third, on real processes, found [B147](bug-147-questions-swamp-a-restart.md). Its 16 rounds of restarts under transfers, splits and moves all healed with exact balances. Of nine sets of staggered snapshots, seven served exact balances, and two stopped until `recover`.
-By reading, it also found that a candidate which has left the group needs no vote of its own, and so skipped the rule. Such a candidate now counts no vote until it is corroborated (`CitationsTest.norUnderAReplicaThatHasLeftItAndNeedsNoVoteOfItsOwn`, which failed before).
+By reading, it also found that a candidate which is no member of the group needs no vote of its own, and so skipped the rule. [B146's fix](bug-146-old-members-elect-in-mid-move.md) makes it need its own (`CitationsTest.norUnderACandidateThatNeedsNoVoteOfItsOwn`, which fails without that).

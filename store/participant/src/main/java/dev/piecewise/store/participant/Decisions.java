@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,8 @@ final class Decisions {
   /**
    * Each part asks all the others, so the questions grow with the square of an attempt's width. A
    * part therefore waits once more for every so many fellows that it has yet to hear from. Else a
-   * backlog that delays a few wide attempts would grow by their questions, and delay the next.
+   * backlog that delays a few wide attempts would grow by their questions, and delay the next. For
+   * the same reason a shard asks about one such attempt at a time.
    */
   private static final int FELLOWS_PER_WAIT = 8;
 
@@ -54,6 +56,9 @@ final class Decisions {
   private final NavigableSet<Integer> freeSeats = new TreeSet<>();
 
   private int seats;
+
+  /** Until the next wide attempt may be asked about. */
+  private int quietPatrols;
 
   /** The nodes whose coordinators still owed a decision at the last patrol. */
   private Set<Integer> watched = Set.of();
@@ -83,8 +88,17 @@ final class Decisions {
     }
 
     void waitFor(int patrols) {
+      patrolsLeft = patrols * width();
+    }
+
+    int width() {
       int unheard = ticket.slots.size() - 1 - stances.size();
-      patrolsLeft = patrols * Math.max(1, Math.ceilDiv(unheard, FELLOWS_PER_WAIT));
+      return Math.max(1, Math.ceilDiv(unheard, FELLOWS_PER_WAIT));
+    }
+
+    /** Whether it would have asked by now, but for other wide attempts. */
+    boolean awaitsItsTurn() {
+      return patrolsLeft <= 0;
     }
   }
 
@@ -98,9 +112,9 @@ final class Decisions {
     return holders.keySet();
   }
 
-  /** How many of the undecided attempts the fellow shards have been asked about. */
+  /** How many of the undecided attempts the fellow shards have been asked about, or soon are. */
   int inDoubt() {
-    return (int) holders.values().stream().filter(holder -> holder.gap > 0).count();
+    return (int) holders.values().stream().filter(it -> it.gap > 0 || it.awaitsItsTurn()).count();
   }
 
   int orphaned() {
@@ -154,7 +168,7 @@ final class Decisions {
       freeSeats.add(seats);
     }
     freeSeats.remove(recovery.seat());
-    askFellows(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
+    askInTurn(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
   }
 
   /**
@@ -240,7 +254,7 @@ final class Decisions {
   void hurryStrays(Context context) {
     for (Holder holder : holders.values()) {
       if (holder.ticket.slotOutside(desk.estate.slots()).isPresent()) {
-        askFellows(holder, context);
+        askInTurn(holder, context);
       }
     }
   }
@@ -249,11 +263,17 @@ final class Decisions {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
       desk.telling.patrol(holder.ticket);
-      if (--holder.patrolsLeft == 0) {
-        askFellows(holder, context);
+      if (--holder.patrolsLeft <= 0) {
+        askInTurn(holder, context);
       } else if (holder.gap == 0) {
         awaited.add(holder.ticket.client.node());
       }
+    }
+    if (quietPatrols > 0 && --quietPatrols == 0) {
+      holders.values().stream()
+          .filter(Holder::awaitsItsTurn)
+          .min(Comparator.comparingInt(it -> it.patrolsLeft))
+          .ifPresent(longestWaiting -> askInTurn(longestWaiting, context));
     }
     watch(awaited, context);
   }
@@ -261,9 +281,11 @@ final class Decisions {
   /** The timer is slow, or a mere backlog would set every shard asking. This is the quick way. */
   void suspect(int coordinator, Context context) {
     for (Holder holder : holders.values()) {
-      if (holder.gap == 0 && holder.ticket.client.node() == coordinator) {
+      if (holder.gap == 0
+          && !holder.awaitsItsTurn()
+          && holder.ticket.client.node() == coordinator) {
         context.mark("suspected a coordinator");
-        askFellows(holder, context);
+        askInTurn(holder, context);
       }
     }
   }
@@ -314,6 +336,17 @@ final class Decisions {
       Ticket ticket, int slot, boolean late, Ref<Fellow.Message> asker) {
     var resolve = new Fellow.Resolve(ticket.attempt, slot, ticket.wounded, asker);
     return late && appeals ? new Fellow.Appeal(resolve, ticket.slots) : resolve;
+  }
+
+  private void askInTurn(Holder holder, Context context) {
+    if (holder.width() == 1) {
+      askFellows(holder, context);
+    } else if (quietPatrols == 0) {
+      quietPatrols = holder.width();
+      askFellows(holder, context);
+    } else {
+      holder.patrolsLeft = Math.min(holder.patrolsLeft, 0);
+    }
   }
 
   private void askFellows(Holder holder, Context context) {

@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +57,31 @@ class WideAttemptTest {
     assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
   }
 
+  @Test
+  void newLeadersAskAboutOneWideAttemptAtATime() {
+    for (int number = 0; number < 5; number++) {
+      prepare(new Attempt(0, 0, number));
+    }
+    simulation.runFor(Duration.ofMillis(500));
+
+    for (int shard = 0; shard < SHARDS; shard++) {
+      var table = Shard.at(shard, shard).as(Table.REPLICA);
+      store.tables.get(shard).beginNextReign(simulation.contextOf(table));
+    }
+
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
+  }
+
   private void prepare() {
+    prepare(new Attempt(0, 0, 0));
+  }
+
+  private void prepare(Attempt attempt) {
     assertThat(parts).hasSize(SHARDS);
     List<Integer> slots = parts.stream().map(Part::slot).toList();
-    var attempt = new Attempt(0, 0, 0);
     for (Part part : parts) {
       int shard = store.shardOf(part.ops().getFirst().key());
       var prepare = new Shard.Prepare(attempt, new Age(0, 0), slots, part, SimulatedStore.SELF);

@@ -237,9 +237,7 @@ final class Election {
       contradicted = true;
       return false;
     }
-    // A candidate that is no member would not miss its own vote.
-    boolean speaksForItsLog = witness.node() == self.node() || !log.members().includes(self.node());
-    if (speaksForItsLog && !self.isCorroborated()) {
+    if (witness.node() == self.node() && !self.isCorroborated()) {
       context.mark("log cites what no shard has corroborated");
       return false;
     }

@@ -66,15 +66,22 @@ class CitationsTest {
   }
 
   @Test
-  void norUnderAReplicaThatHasLeftItAndNeedsNoVoteOfItsOwn() {
+  void norUnderACandidateThatNeedsNoVoteOfItsOwn() {
     citer.node(0).take(new Log.ChangeMembers(citer.node(0).reign, List.of(1, 2), 1));
+    // A newcomer that is still learning may have the longest log, and is not named in it.
+    Backup synced = citer.node(1).backUp();
+    citer.node(2).cutOff = true;
+    citer.node(1).propose("unsynced", 1);
+    citer.node(0).restore(citer.node(1).backUp());
+    citer.node(1).restore(synced);
+    citer.node(2).cutOff = false;
+    long term = citer.node(1).status().term();
     putTheVoterBack();
 
     ALL.forEach(id -> citer.node(id).boot());
     citer.node(0).fire(Reminder.Plain.TIMEOUT);
 
-    assertThat(ALL)
-        .allMatch(id -> citer.node(id).status().term() == citer.node(id).status().lastTerm());
+    assertThat(ALL).allMatch(id -> citer.node(id).status().term() == term);
   }
 
   @Test
