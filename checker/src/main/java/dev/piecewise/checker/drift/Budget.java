@@ -17,8 +17,13 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The time and threads of a diagnosis, or of a part of one. */
+/**
+ * The time and threads of a diagnosis, or of a part of one. If the options have no time, it is
+ * never spent, and each search ends by its own count of steps.
+ */
 final class Budget implements AutoCloseable {
+  private static final Duration ENDLESS = Duration.ofDays(100 * 365);
+
   private final Options options;
   private final Crew crew;
   private final Duration whole;
@@ -30,13 +35,17 @@ final class Budget implements AutoCloseable {
   /** For the traces of searches along the way, which nobody is shown. */
   private final Path scratch;
 
-  Budget(Options options, Duration time) {
+  Budget(Options options) {
+    this(options, new Crew(options), options.traces().resolve("scratch-" + UUID.randomUUID()));
+  }
+
+  private Budget(Options options, Crew crew, Path scratch) {
     this.options = options;
-    crew = new Crew(options);
-    whole = time;
-    endNanos = System.nanoTime() + time.toNanos();
+    this.crew = crew;
+    this.scratch = scratch;
+    whole = Objects.requireNonNullElse(options.time(), ENDLESS);
+    endNanos = System.nanoTime() + whole.toNanos();
     lastNanos = endNanos;
-    scratch = options.traces().resolve("scratch-" + UUID.randomUUID());
   }
 
   private Budget(Budget outer, Duration time) {
@@ -48,13 +57,22 @@ final class Budget implements AutoCloseable {
     scratch = outer.scratch;
   }
 
+  /** This budget if the clock bounds it, and otherwise one of this much time from now on. */
+  Budget timedOr(Duration time) {
+    return isTimed() ? this : new Budget(options.time(time), crew, scratch);
+  }
+
+  private boolean isTimed() {
+    return options.time() != null;
+  }
+
   /** A fraction of this budget's whole time from now on, or what is left if that is less. */
   Budget share(double fraction) {
     return atMost(Duration.ofNanos((long) (fraction * whole.toNanos())));
   }
 
   Budget atMost(Duration time) {
-    return new Budget(this, Collections.min(List.of(time, left())));
+    return isTimed() ? new Budget(this, Collections.min(List.of(time, left()))) : this;
   }
 
   /** A fraction of what is left. */
@@ -78,6 +96,13 @@ final class Budget implements AutoCloseable {
     return Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
   }
 
+  /** Runs a check until this budget ends, or as declared if it never does. */
+  Result run(Check check) {
+    return isTimed()
+        ? runTogether(List.of(check), 0, false).getFirst()
+        : check.run(options.traces(scratch).progress(_ -> {}));
+  }
+
   /** Runs checks until this budget ends. Their traces last only as long as the diagnosis. */
   List<Result> runTogether(List<Check> checks, int otherSeed, boolean keepGoing) {
     Options own = options.seed(options.seed() + otherSeed).traces(scratch).progress(_ -> {});
@@ -86,7 +111,8 @@ final class Budget implements AutoCloseable {
   }
 
   Rerun rerun(Check check) {
-    return new Rerun(check, options.time(Duration.ofNanos(lastNanos - System.nanoTime())), crew);
+    Duration time = isTimed() ? Duration.ofNanos(lastNanos - System.nanoTime()) : null;
+    return new Rerun(check, options.time(time), crew);
   }
 
   /** Gives up on a task that goes on long after this budget is spent. */

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 
 /** Tells whether a violation is the fault of real code, or of a model that has drifted from it. */
 public final class Drift {
-  /** How long a diagnosis may take unless it is told otherwise. Confirming takes far less. */
+  /** Time enough for a diagnosis that the clock bounds. Confirming usually takes far less. */
   public static final Duration USUAL_TIME = Duration.ofSeconds(30);
 
   /** The other kinds are faults of one handler or of the check, whoever its neighbours are. */
@@ -43,7 +43,10 @@ public final class Drift {
     counterparts = new Counterparts(suites, checks);
   }
 
-  /** Looks into a result that has a violation, for about the options' time at most. */
+  /**
+   * Looks into a result that has a violation, for about the options' time at most. If they have
+   * none, its run is tried on real code for a number of steps, however slow the machine is.
+   */
   public Diagnosis diagnose(Result result, Options options) {
     Violation violation = result.violation().orElseThrow();
     Check check = result.check();
@@ -54,10 +57,9 @@ public final class Drift {
         || !DIAGNOSED.contains(violation.kind())) {
       return new Diagnosis(violation.blames(), ownModel, neighbours);
     }
-    Duration time = Objects.requireNonNullElse(options.time(), USUAL_TIME);
-    try (var budget = new Budget(options, time)) {
+    try (var budget = new Budget(options)) {
       if (violation.kind() == Violation.Kind.REFINEMENT) {
-        ownModel = onOwnModel(result, options, time);
+        ownModel = onOwnModel(result, options);
       }
       // A check of models alone has no real code to clear.
       if (!check.surrounding(check.subject()).composition().parts().stream()
@@ -79,9 +81,9 @@ public final class Drift {
   }
 
   /** It has threads of its own, so that they can be abandoned while the diagnosis goes on. */
-  private static Optional<Finding> onOwnModel(Result result, Options options, Duration time) {
-    try (var own = new Budget(options, time)) {
-      Budget share = own.share(0.1);
+  private static Optional<Finding> onOwnModel(Result result, Options options) {
+    try (var own = new Budget(options)) {
+      Budget share = own.timedOr(USUAL_TIME).share(0.1);
       return Optional.of(
           share.supervise(() -> new Shortest(result.check(), share).explain(result)));
     } catch (GaveUp _) {
@@ -91,28 +93,38 @@ public final class Drift {
 
   private Optional<Finding> onRealCode(Result result, Budget budget) {
     Optional<Finding> first = new PuttingBack(result, counterparts, budget.share(0.4)).run();
-    if (first.isEmpty() || first.get().kind() != Finding.Kind.TOO_LOOSE) {
-      return first;
-    }
-    var witnesses = new Witnesses(result, first.get().blames(), checks);
+    return first.map(
+        it ->
+            it.kind() == Finding.Kind.TOO_LOOSE
+                ? afterWitnesses(result, it, budget.timedOr(USUAL_TIME))
+                : it);
+  }
+
+  private Finding afterWitnesses(Result result, Finding first, Budget budget) {
+    var witnesses = new Witnesses(result, first.blames(), checks);
     int heard = 0;
     for (int round = 0; round < MOST_WITNESSES && !budget.isSpent(); round++) {
       Optional<Result> other =
           witnesses
               .next(budget.share(0.05))
               .filter(it -> DIAGNOSED.contains(it.violation().orElseThrow().kind()));
-      Optional<Finding> second =
-          other.flatMap(it -> new PuttingBack(it, counterparts, budget.share(0.1)).run());
-      if (second.isPresent() && second.get().clears(first.get().blames())) {
+      Optional<Finding> second = other.flatMap(it -> hear(it, budget.share(0.1)));
+      if (second.isPresent() && second.get().clears(first.blames())) {
         String note = "That is another failing run, of %s. Real code could not follow the first.";
-        return second.map(it -> it.adding(note.formatted(other.get().check().name())));
+        return second.get().adding(note.formatted(other.get().check().name()));
       }
       heard += second.isPresent() ? 1 : 0;
     }
-    return Optional.of(
-        first
-            .get()
-            .adding("Other failing runs that were tried, and not confirmed: " + heard + "."));
+    return first.adding("Other failing runs that were tried, and not confirmed: " + heard + ".");
+  }
+
+  /** A witness that the time runs out on takes nothing from the first finding. */
+  private Optional<Finding> hear(Result witness, Budget budget) {
+    try {
+      return new PuttingBack(witness, counterparts, budget).run();
+    } catch (GaveUp _) {
+      return Optional.empty();
+    }
   }
 
   /** The promises of a check about safety, with real pieces for all the models that have any. */

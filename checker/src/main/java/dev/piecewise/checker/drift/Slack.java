@@ -44,7 +44,7 @@ public record Slack(String model, long realRuns, int behaviours, List<String> un
                     TreeMap::new,
                     Collectors.toList()));
     var report = new ArrayList<Slack>();
-    try (var budget = new Budget(options, options.time())) {
+    try (var budget = new Budget(options)) {
       byModel.forEach(
           (model, refining) ->
               report.add(measure(model, refining, budget.share(1.0 / byModel.size()))));

@@ -111,8 +111,7 @@ final class Steering {
       bounds = bounds.with(limit, Bounds.UNLIMITED);
     }
     Check check = change.after().safety().search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH));
-    Budget half = budget.atMost(budget.used().dividedBy(2));
-    Result result = half.runTogether(List.of(check), 0, false).getFirst();
+    Result result = budget.atMost(budget.used().dividedBy(2)).run(check);
     if (result.violation().filter(this::counts).isPresent() && result.trace().isPresent()) {
       broke = new Broke(rerun.runOf(result), false);
     }

@@ -201,7 +201,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {
-      diagnoses.make(results, time == null ? Diagnoses.USUAL_TIME : timeLeft(), this::say);
+      diagnoses.make(results, time == null ? null : timeLeft(), this::say);
     }
     Duration left =
         time == null || calledOff || timeLeft().isNegative() ? Duration.ZERO : timeLeft();

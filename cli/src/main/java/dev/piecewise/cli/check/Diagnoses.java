@@ -14,13 +14,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Looks into the checks that failed, once their violations have been told. */
 final class Diagnoses {
   /** For all of them together, unless the command has a time of its own. */
-  static final Duration USUAL_TIME = Duration.ofMinutes(2);
+  private static final Duration USUAL_TIME = Duration.ofMinutes(2);
 
   private final Map<String, Diagnosis> byCheck = new HashMap<>();
   private final Options options;
@@ -34,7 +35,8 @@ final class Diagnoses {
   /**
    * What one does not need of its share of the time goes to the others.
    *
-   * @param time for all of them together
+   * @param time for all of them together. If it is null, one whose share of the usual time is a
+   *     full one is bounded by steps instead, as its check was
    */
   void make(List<Result> results, Duration time, Consumer<String> say) {
     List<Result> failed = results.stream().filter(it -> it.violation().isPresent()).toList();
@@ -42,7 +44,7 @@ final class Diagnoses {
       return;
     }
     var drift = new Drift(Suite.all());
-    long end = System.nanoTime() + time.toNanos();
+    long end = System.nanoTime() + Objects.requireNonNullElse(time, USUAL_TIME).toNanos();
     for (Result result : failed) {
       long left = end - System.nanoTime();
       if (left <= 0) {
@@ -50,8 +52,9 @@ final class Diagnoses {
         continue;
       }
       Duration share = Duration.ofNanos(left / (failed.size() - byCheck.size()));
-      Options within = options.time(Collections.min(List.of(share, Drift.USUAL_TIME)));
-      Diagnosis diagnosis = drift.diagnose(result, within);
+      Duration most = Collections.min(List.of(share, Drift.USUAL_TIME));
+      boolean bySteps = time == null && most.equals(Drift.USUAL_TIME);
+      Diagnosis diagnosis = drift.diagnose(result, options.time(bySteps ? null : most));
       Optional<Changes> changes = memory.changesOf(result.check());
       if (changes.isPresent()) {
         diagnosis =
