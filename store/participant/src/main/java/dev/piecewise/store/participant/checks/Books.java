@@ -28,7 +28,7 @@ public final class Books {
   }
 
   static boolean atMostOneCoinIsDeposited(View view) {
-    return balances(cells(view)).sum() <= balances(Workloads.OPENING.values().stream()).sum() + 1;
+    return balances(cells(view)).sum() <= openingSum() + 1;
   }
 
   /** Fails if an attempt was applied on one shard and not on another, or twice. */
@@ -37,8 +37,11 @@ public final class Books {
     view.all(TableModel.class).forEach(table -> values.addAll(holdings(table, view)));
     Stream<Cell> cells = only(Stored.Data.class, values.stream()).map(Stored.Data::cell);
     return values.stream().anyMatch(Stored.Undecided.class::isInstance)
-        || balances(cells).sum()
-            == balances(new TreeMap<>(Workloads.OPENING).values().stream()).sum();
+        || balances(cells).sum() == openingSum();
+  }
+
+  private static long openingSum() {
+    return balances(new TreeMap<>(Workloads.OPENING).values().stream()).sum();
   }
 
   /**
