@@ -111,8 +111,7 @@ final class Budget implements AutoCloseable {
   }
 
   Rerun rerun(Check check) {
-    Duration time = isTimed() ? Duration.ofNanos(lastNanos - System.nanoTime()) : null;
-    return new Rerun(check, options.time(time), crew);
+    return new Rerun(check, options.time(Duration.ofNanos(lastNanos - System.nanoTime())), crew);
   }
 
   /** Gives up on a task that goes on long after this budget is spent. */

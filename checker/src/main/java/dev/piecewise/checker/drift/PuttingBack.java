@@ -7,6 +7,7 @@ import dev.piecewise.checker.module.Part;
 import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Step;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
  * the script for the next, so each search crosses only one layer of a deep stack.
  */
 final class PuttingBack {
+  /** The clock may end their steering, since a violation is confirmed without them. */
+  private static final Duration TIME_FOR_MODELS_BENEATH = Duration.ofSeconds(12);
+
   private final Counterparts counterparts;
   private final Budget budget;
   private final Violation original;
@@ -53,7 +57,10 @@ final class PuttingBack {
       }
       var script = new Script(rerun.newWorld(), run.steps, change);
       var real = budget.rerun(change.after().check());
-      Budget share = budget.shareOfRest(change.direct() ? 1 : 0.5);
+      Budget share =
+          change.direct()
+              ? budget.shareOfRest(1)
+              : budget.timedOr(TIME_FOR_MODELS_BENEATH).shareOfRest(0.5);
       switch (new Steering(change, script, run.violation, recurred, real, share).run()) {
         case Steering.Broke(Counterexample found, boolean alongTheScript) -> {
           steered &= alongTheScript;

@@ -33,7 +33,7 @@ final class Steering {
   /** What a new world costs, so that the attempts on a tiny system are not millions. */
   private static final long STEPS_TO_BEGIN = 50;
 
-  private static final int FREE_RUNS = 10_000;
+  private static final int FREE_RUNS = 20_000;
   private static final int FREE_STEPS_EACH = 600;
   private static final int CALM_STEPS = 2_000;
   private static final int MOST_STATES_WHEN_STUCK = 5_000;
