@@ -119,3 +119,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
 | B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |
+| B150 | [On a busy machine, a real failure was not confirmed and a model was suspected](bug-150-confirmed-by-the-clock.md) | Fixed |

@@ -38,4 +38,4 @@ Asked for members on other nodes, `RealTable` makes a real change to the nodes t
 
 **Review.** An independent review reran the script, which passes, and read the rules for moving the blame and the changed tests. It found no fault in them, and wrote no new attack.
 But `aTooStrictModelIsShownWhatRealCodeDoes` failed in 3 of 9 runs on four busy cores. In the one failure that was looked into, steering gave up after 6,183 attempts, the real log had not followed the step "apply at 0",
-and four other failing runs fared no better. That is not fixed. The test's words also matched "not confirmed on real code", so it failed only later, on a missing trace. It now demands that the text starts with them.
+and four other failing runs fared no better. That is [B150](bug-150-confirmed-by-the-clock.md). The test's words also matched "not confirmed on real code", so it failed only later, on a missing trace. It now demands that the text starts with them.

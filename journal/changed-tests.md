@@ -341,3 +341,11 @@ An independent review read these changes.
 
 An independent review read these changes. `LossesTest`, `SurvivingReplicasTest`, `SteadyTable` and `DrivenGroup` follow new fields and messages, `NodeTest` the format's number, and `decision-goes-out-backwards.patch` has
 less context. All are as strict. The review itself split a helper of `HostTest` in three, and changed no assertion.
+
+# Tests that failed on a busy machine
+
+`LostCoordinatorTest` demanded `COMMITTED` at the first try for its first twenty writes. With ten busy loops on its two cores it got `-TRYAGAIN`. The coordinator had then refused 4,107 requests as
+"overload" or "slow shard", and none for any other reason: the background load was more than the machine could do, and it was shed as [wire.md](../docs/wire.md) says. So the test was wrong. A write of the first round that is
+answered `-TRYAGAIN` or `-INDOUBT` now goes to the same coordinator again, with the same id, and must still end `COMMITTED` before the fault. The load, the fault and all that is demanded after it are the same.
+
+`BacklogTest.everyThreadStandsStill` is unchanged. Its 945 ms, against a limit of 1,000, are virtual time: three runs on quiet cores and one on a crowded core all gave 945.433 ms and 269,173 messages.

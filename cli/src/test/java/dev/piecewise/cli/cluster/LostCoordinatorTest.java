@@ -38,10 +38,12 @@ class LostCoordinatorTest {
             TestCluster.start(dir, 3, 8, "--coordinators", "1", "--sync-delay", "10000");
         var load = new Background(cluster);
         var doomed = cluster.connect(DOOMED);
+        var resender =
+            new Courier(List.of(cluster.forClients().nodes().get(DOOMED)), 0, TestCluster.PATIENCE);
         var survivors =
             new Courier(cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
       load.awaitCommits();
-      beginWrites(doomed);
+      beginWrites(doomed, resender);
       switch (fate) {
         case KILLED -> cluster.kill(DOOMED);
         case PAUSED -> cluster.pause(DOOMED);
@@ -66,14 +68,19 @@ class LostCoordinatorTest {
     }
   }
 
-  /** Returns with one round of writes acknowledged, and the others under way. */
-  private static void beginWrites(Client coordinator) throws IOException {
+  /**
+   * Returns with one round of writes acknowledged, and the others under way. On a machine too slow
+   * for the load the coordinator sheds some, and those of the first round are sent to it again.
+   */
+  private static void beginWrites(Client coordinator, Courier resender) throws IOException {
     for (int round = 0; round < ROUNDS; round++) {
       for (int group = 0; group < GROUPS; group++) {
         coordinator.send(write(group, "round-" + round));
       }
       for (int group = 0; round == 0 && group < GROUPS; group++) {
-        assertThat(coordinator.receive()).isEqualTo(COMMITTED);
+        Reply reply = coordinator.receive();
+        assertThat(reply.asksAgain() ? resender.call(write(group, "round-0")) : reply)
+            .isEqualTo(COMMITTED);
       }
     }
     coordinator.receive();
