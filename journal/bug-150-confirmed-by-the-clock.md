@@ -18,9 +18,9 @@ So a change to the log will seldom make this search miss, and if it does, it mis
 
 | Bug and check | Before | After |
 |---|---|---|
-| `too-strict-table-model`, `table.refines.leaders` | 14 s | T1 s |
+| `too-strict-table-model`, `table.refines.leaders` | 14 s | 8 to 14 s |
 | `draft-is-announced`, `placement.repairs` | 13 s | 40 s |
-| `too-loose-table-model`, `participant.refines-shard.stale-leader` | 26 s | T2 s |
+| `too-loose-table-model`, `participant.refines-shard.stale-leader` | 26 s | 51 s |
 
 **What failed.** At first shortening and the models further down were bounded by steps too, and `placement.repairs` took 185 s.
 Steering's threads still share one count of steps, so a failure that only steering can confirm, and only just, can still depend on how they are scheduled.

@@ -39,7 +39,8 @@ class LostCoordinatorTest {
         var load = new Background(cluster);
         var doomed = cluster.connect(DOOMED);
         var resender =
-            new Courier(List.of(cluster.forClients().nodes().get(DOOMED)), 0, TestCluster.PATIENCE);
+            new Courier(
+                List.of(cluster.forClients().nodes().get(DOOMED)), 0, TestCluster.PATIENCE);
         var survivors =
             new Courier(cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
       load.awaitCommits();
