@@ -10,7 +10,7 @@ for half as long as steering had taken and within 12 s for both. If steering use
 the number of threads, or which trace the check happened to give. There are now 20,000 of them. The clock still bounds the shortest visible trace, shortening, models further down and other failing runs, none of which this confirmation needs.
 If the time runs out on one of those other runs, the first finding now stands, where it used to become `undecided`. With `--time` the shares of the time are as they were.
 
-**Test.** The same test, unchanged. With half a core for each process, its command confirmed the failure in 4 of 4 runs. The default seed needs 0.4 million of the search's 12 million steps.
+**Test.** The same test, unchanged. With half a core for each process, its command confirmed the failure in 4 of 4 runs. The default seed needs 2.8 million of the search's 12 million steps, and two searches on one thread both ended at step 2,798,324.
 Other seeds need 3.3 million on average: 10,000 runs found it with 8 of 10 seeds, and a search of 30,000 found it with all of 24, each within 12 million steps.
 So a change to the log will seldom make this search miss, and if it does, it misses on every machine.
 

@@ -351,7 +351,7 @@ less context. All are as strict. The review itself split a helper of `HostTest` 
 
 `LostCoordinatorTest` demanded `COMMITTED` at the first try for its first twenty writes. With ten busy loops on its two cores it got `-TRYAGAIN`. The coordinator had then refused 4,107 requests as
 "overload" or "slow shard", and none for any other reason: the background load was more than the machine could do, and it was shed as [wire.md](../docs/wire.md) says. So the test was wrong. A write of the first round that is
-answered `-TRYAGAIN` or `-INDOUBT` now goes to the same coordinator again, with the same id, and must still end `COMMITTED` before the fault. The load, the fault and all that is demanded after it are the same.
+answered `-TRYAGAIN` or `-INDOUBT` now goes to the same coordinator again, with the same id, and must still end `COMMITTED` before the fault. The load, the fault and all that is demanded after it are the same. Under twelve busy loops it sent 23 writes again, and passed.
 
 `BacklogTest.everyThreadStandsStill` is unchanged. Its 945 ms, against a limit of 1,000, are virtual time: three runs on quiet cores and one on a crowded core all gave 945.433 ms and 269,173 messages.
 
