@@ -325,8 +325,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     lingering = true;
     var _ = duplex.shutdownOutput();
     channel.config().setAutoRead(true);
-    Future<?> limit =
-        channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    Runnable close =
+        () -> {
+          var _ = channel.close();
+        };
+    Future<?> limit = channel.eventLoop().schedule(close, LINGER_SECONDS, TimeUnit.SECONDS);
     var _ = channel.closeFuture().addListener(_ -> limit.cancel(false));
   }
 
