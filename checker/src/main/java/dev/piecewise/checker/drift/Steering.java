@@ -33,7 +33,7 @@ final class Steering {
   /** What a new world costs, so that the attempts on a tiny system are not millions. */
   private static final long STEPS_TO_BEGIN = 50;
 
-  private static final int FREE_RUNS = 10_000;
+  private static final int FREE_RUNS = 20_000;
   private static final int FREE_STEPS_EACH = 600;
   private static final int CALM_STEPS = 2_000;
   private static final int MOST_STATES_WHEN_STUCK = 5_000;
@@ -111,8 +111,7 @@ final class Steering {
       bounds = bounds.with(limit, Bounds.UNLIMITED);
     }
     Check check = change.after().safety().search(Search.deep(bounds, FREE_RUNS, FREE_STEPS_EACH));
-    Budget half = budget.atMost(budget.used().dividedBy(2));
-    Result result = half.runTogether(List.of(check), 0, false).getFirst();
+    Result result = budget.atMost(budget.used().dividedBy(2)).run(check);
     if (result.violation().filter(this::counts).isPresent() && result.trace().isPresent()) {
       broke = new Broke(rerun.runOf(result), false);
     }
