@@ -127,6 +127,9 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B167 | [Clients that watched the same keys again were closed for memory that they did not hold](bug-167-watches-counted-twice.md) | Fixed |
 | B168 | [A `TXN` of 16,384 `ADDMIN`s was refused](bug-168-longest-transaction.md) | Fixed |
 | B170 | [A second load in the same folder made the first found a replica that lacked keys](bug-170-two-loads-in-one-folder.md) | Fixed |
+| B175 | [A node that joined kept its contact's `--allow-flush` for good](bug-175-inherited-leave-to-flush.md) | Fixed |
+| B176 | [Three wrong reports of the verbs](bug-176-wrong-reports-of-verbs.md) | Fixed |
+| B177 | [No verb worked once a node had taken a dead node's address](bug-177-two-nodes-at-one-address.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
 | B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |

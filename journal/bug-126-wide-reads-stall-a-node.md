@@ -15,6 +15,10 @@ In the first we counted inputs, and the questions were never among the costliest
 **Cost.** If the decision on an attempt of 96 parts is lost, and its coordinator is not suspected, its keys are held for 2.4 s instead of 200 ms. A suspicion, a new leader and a wound still start
 the asking at once, but questions that get no answer are repeated up to twelve times later.
 
+**A second route.** An independent test of that fix restarted one of three nodes under `MSET`s across 256 shards, and in two of three runs no node answered for over a minute. A new leader, or one that suspects a coordinator, asked about all its attempts at once.
+A shard now asks about one wide attempt at a time, and then keeps still for one patrol for every eight fellows that it has asked. `WideAttemptTest.newLeadersAskAboutOneWideAttemptAtATime` fails without that. In a run of the same load, every node confirmed
+every probe from 11 s after the restart on. The cost is that the keys of such attempts stay locked for longer: 9,500 votes were still in doubt after a minute.
+
 **What remains.** With 30 s of the same load, the `SET` had no answer after 21 s, and an `MGET` of three of the keys was next answered after 44 s. With 15 s of load and a heap of 512 MiB, the `SET` was
 answered after 21 s and the `MGET` after 34 s. Each is one run on a busy machine, and neither was profiled.
 

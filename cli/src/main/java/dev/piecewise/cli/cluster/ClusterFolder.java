@@ -92,6 +92,18 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
     return file;
   }
 
+  /** The same for a command that has changed the cluster already, and so cannot be refused. */
+  Closeable awaitLock() throws IOException {
+    FileChannel file = Folders.openPrivate(path.resolve("lock"));
+    try {
+      file.lock();
+      return file;
+    } catch (IOException | RuntimeException failure) {
+      file.close();
+      throw failure;
+    }
+  }
+
   /** Makes a new cluster here, where there is none. */
   void found(ClusterConfig config, Optional<KeySource> keys) throws IOException {
     Path intent = path.resolve("founding.json");

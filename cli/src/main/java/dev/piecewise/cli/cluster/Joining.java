@@ -58,6 +58,7 @@ final class Joining {
     if (idIn(config).isEmpty()) {
       throw new Exit(Exit.FAILED, "this node has joined, but no node says so yet: start it again.");
     }
+    config = config.withTuning(config.tuning().inherited());
     Folders.occupy(data);
     Folders.writeConfig(file, config);
     return config;

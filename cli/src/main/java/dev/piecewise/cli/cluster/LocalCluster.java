@@ -137,7 +137,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   /** Notes that the directory has removed a node, so that it is not started again. */
   public void recordRemoval(int id) throws IOException {
-    try (var _ = folder.lock()) {
+    try (var _ = folder.awaitLock()) {
       markRemoved(id);
     }
   }

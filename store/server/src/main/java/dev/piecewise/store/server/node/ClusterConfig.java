@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.placement.Member.Role;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -123,9 +124,10 @@ public record ClusterConfig(
         .toList();
   }
 
-  /** How many replicas each group should have. */
+  /** How many replicas each group should have. A node that replaces another adds none. */
   public int replicas() {
-    return Math.min(Layout.REPLICAS, holders().size());
+    long remaining = holders().stream().filter(id -> !node(id).removed()).count();
+    return (int) Math.min(Layout.REPLICAS, Math.max(founders().size(), remaining));
   }
 
   /** The nodes that held the shards at first. */
@@ -188,7 +190,24 @@ public record ClusterConfig(
         updated.add(member);
       }
     }
-    return withNodes(updated);
+    return withNodesApart(updated);
+  }
+
+  /**
+   * A machine may take the address of one that is dead and not yet removed. The later of two such
+   * nodes is listed at an address that leads nowhere, so that an operator can still remove either.
+   */
+  private ClusterConfig withNodesApart(List<Member> all) {
+    var taken = new HashSet<Address>();
+    var apart = new ArrayList<Member>();
+    for (Member it : all) {
+      var nowhere = new Address("taken-from-node-" + apart.size() + ".invalid", it.peer().port());
+      apart.add(
+          it.removed() || taken.add(it.peer())
+              ? it
+              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined()));
+    }
+    return withNodes(apart);
   }
 
   /** With those nodes marked as removed that are so in another description of this cluster. */
@@ -204,7 +223,7 @@ public record ClusterConfig(
 
   /** With the nodes that only another description of this cluster has, and with its removals. */
   public ClusterConfig joinedBy(ClusterConfig other) {
-    return withNodes(
+    return withNodesApart(
         Stream.concat(withRemovalsOf(other).nodes.stream(), other.nodes.stream().skip(nodes.size()))
             .toList());
   }

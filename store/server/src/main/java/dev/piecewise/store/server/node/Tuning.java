@@ -76,6 +76,23 @@ public record Tuning(
         syncDelayMicros >= 0 && linkDelayMicros >= 0, "a delay cannot be negative");
   }
 
+  /** What a node that joins takes over from its contact. Only an operator allows a flush. */
+  public Tuning inherited() {
+    return new Tuning(
+        false,
+        retentionSeconds,
+        saveEvery,
+        threads,
+        syncDelayMicros,
+        linkDelayMicros,
+        suspectAfterMillis,
+        repairAfterSeconds,
+        balance,
+        balanceAfterSeconds,
+        splitAtKeys,
+        recording);
+  }
+
   PlacementSettings placement() {
     return PlacementSettings.production(
         repairAfterSeconds, balance ? Optional.of(balanceAfterSeconds) : Optional.empty());

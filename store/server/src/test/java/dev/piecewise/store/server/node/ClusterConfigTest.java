@@ -3,6 +3,8 @@ package dev.piecewise.store.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.store.ShardMap.Owner;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +82,28 @@ class ClusterConfigTest {
     assertThatThrownBy(() -> identityWith("b:7900", "b")).hasMessage("'b' is not HOST:PORT");
     assertThatThrownBy(() -> identityWith("b:7900", "a:7900")).hasMessageContaining("of its own");
     assertThatThrownBy(() -> identityWith("allow_", "alow_")).hasMessageContaining("alow_flush");
+  }
+
+  @Test
+  void aNodeMayTakeTheAddressOfOneThatIsNotYetRemoved() {
+    ClusterConfig config = Json.read(FILE, ClusterConfig.class);
+    var dead = new Member(2, 1, config.node(1).addresses(), Member.Role.HOLDER);
+    Chart chart = config.foundingChart().with(new Chart(1, List.of(dead), List.of()));
+
+    ClusterConfig charted = config.updatedBy(chart);
+
+    assertThat(charted.ids()).containsExactly(0, 1, 2);
+    assertThat(charted.node(1)).isEqualTo(config.node(1));
+  }
+
+  @Test
+  void aReplacementAsksForNoMoreReplicas() {
+    ClusterConfig config = Json.read(FILE, ClusterConfig.class);
+    var lost = config.node(1);
+
+    var replaced = config.withNodes(List.of(config.node(0), lost.asRemoved(), lost.asJoined()));
+
+    assertThat(replaced.replicas()).isOne();
   }
 
   private static String identityWith(String old, String replacement) {
