@@ -37,14 +37,31 @@ harmless sum in `Books`, which now sorts first. Scanning them all takes about 3.
 
 **What failed.** To scan each lambda by itself took 15 s for those classes, so lambdas that cannot be told apart now share a finding.
 
-**Left.** `known-issues/run B28` shows the first two of these.
+## Refusing by default
 
-- A `HashSet` or `HashMap` of enums that is made, stored in a field or a collection, and iterated from there, all in one step. The scan cannot tell that step from a later one, in which the field is tried in two orders.
-  To follow it through fields would refuse most machines that have such a field.
-- The scan does not read the suite's own code, which may take a list from a set and hand it to a factory. Nor does it read what a machine, a factory or a predicate is given behind an interface, as with `Predicate.not`.
-- The scan knows only the common ways to make and to iterate a hash set. A review got past it with `toCollection(HashSet::new)`, with `addAll` on a linked set that is declared as a `Set`, and with `min` or `sorted` by a comparator that has ties.
-- A monitor's own hash sets, and those of a machine that a predicate iterates, are not tried in two orders.
-- A record's own `toString` prints a set in the JVM's order.
+**Cause.** The scan dropped a hash set once it was stored, and knew only a list of ways to iterate one. It trusted the two orders of a copy for a machine's fields, though both have the same element in the middle, and most steps of a deep search try neither.
 
-The fix left to try is to repeat a sample of each check's steps in a second JVM, with another salt and other identity hashes, and to compare the states. It was not tried. It could only make a wrong pass less likely:
-two JVMs agree on a set of two half of the time. A sure fix would rewrite the checked classes as they are loaded, so that each set they make is a stand-in.
+**Fix.** A hash set or map is now followed as `Set.of` is, through fields too, and whatever is not known to be blind to its order is refused. Only a declared type clears it. `Declarations` tells whether the keys of a field, variable or result
+hash alike in every JVM: strings, numbers, `Bytes`, and the records, sealed interfaces and collections that are made of those alone. The list of ways to iterate is gone. So are the exemptions for what a machine's constructor stores,
+for a bare set that is sent, and for `addAll` on a sorted set, whose comparator may have ties. The scan also follows a call to a method that is inherited from an interface.
+
+**Tests.** `SetOrderTest` has twelve more machines and a monitor that are refused. All but `ThroughItsValues`, which guards the new exemption, passed their checks before. Two more machines must not be refused.
+
+**Cost.** More code is refused although its order does not matter: whatever iterates a hash set of enums, or of keys that are declared as `Object` or a type variable, or a `Set.of` in a field, or a hash copy of one. So is a hash set that is put in
+a collection whose type does not tell of it. One test had to change ([changed tests](changed-tests.md)). None of the store's machines and monitors is refused.
+
+**What failed.**
+
+- To refuse every comparator refused `ShardModel`, whose `Queries` sorts votes by their text. So a sort by `toString` is trusted.
+- To refuse each record that holds such a set and has the compiler's `toString` is sure, and takes five lines. It refused the coordinator's, the participant's and the proof's suites, for `Shards.Recipe`, which holds the opening balances in a `Map.of`.
+  The scan cannot tell whether a record is ever printed, since a concatenation takes any object.
+- To read the suite of the MicroRaft example refused it, for the sets of enums in `Setup`.
+- Other designs were only weighed. A second JVM agrees on a set of two half of the time. To rewrite classes as they load needs an agent in every process that runs a check, and would still try only two orders.
+
+**Left.** `known-issues/run B28` shows the first of these.
+
+- A record's own `toString` prints a set in the JVM's order. The fix left to try is the refusal above, once `Shards.Recipe` has a `toString` of its own.
+- A sort in the natural order or by `toString` keeps the JVM's order among unequal elements that tie.
+- The scan does not read a check that drives a library, nor code that is reached by reflection. It believes declared types, which an unchecked cast can belie.
+- Machines, monitors, predicates and factories are read one by one. A set that passes from one to another, or comes from the suite's own code, goes unseen, and so does what lies behind `Predicate.not`.
+- `HashMap` orders keys with equal hash codes by identity once more than eight keys share a bucket, unless they are comparable. No type shows that.

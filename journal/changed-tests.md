@@ -388,3 +388,10 @@ It agrees with the judgements above, and adds these.
 | `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
+
+# The order of a set: B28
+
+| Test | Change |
+|---|---|
+| `MisbehavingHandlerTest.iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion, but the machine fills its `HashMap` from a sorted map. A copy of `Map.of` keeps the JVM's order among keys that collide, so to iterate one is now refused (`SetOrderTest.InACopy`) |
+| `known-issues/run B28` | Its four checks are refused, or are in the list of what is left. It now shows a record's `toString` |

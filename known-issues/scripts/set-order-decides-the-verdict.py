@@ -1,22 +1,16 @@
-"""Each machine expects one name first in a set whose order differs from one JVM to the next. So each fails in some JVM, and none may pass."""
+"""Each machine expects one name first in the text of a record, which prints its set in an order that differs from one JVM to the next. So each fails in some JVM, and none may pass."""
 from probe import *
 
 suite("""
-  enum Name { ANN, BOB }
-  static final class Hashed implements Machine<Object> {
-    final Name first;
-    Set<Name> all;
-    Hashed(Name first) { this.first = first; }
-    public void receive(Object m, Context c) { all = new HashSet<>(List.of(Name.values())); Require.that(all.iterator().next() == first, "it is first"); }
-  }
-  record Listed(String first) implements Machine<Object> {
-    public void receive(Object m, Context c) { Require.that(((List<?>) m).getFirst().equals(first), "it is first"); }
+  record Names(Set<String> all) {}
+  record Printer(String first) implements Machine<Object> {
+    public void receive(Object m, Context c) { Require.that(("" + new Names(Set.of("ann", "bob"))).contains("[" + first), "it is first"); }
   }
   public List<Check> checks() {
-    List<String> names = List.copyOf(Set.of("ann", "bob"));
-    return List.of(check("hashed-ann", () -> new Hashed(Name.ANN), 1), check("hashed-bob", () -> new Hashed(Name.BOB), 1),
-        check("listed-ann", () -> new Listed("ann"), names), check("listed-bob", () -> new Listed("bob"), names));
+    return List.of(check("printed-ann", () -> new Printer("ann"), 1), check("printed-bob", () -> new Printer("bob"), 1));
   }
 """)
-found = check("probe", "--all")[1] or cannot_tell("no report")
-conclude([name + " passes" for name in found if passed(found[name])], 4)
+ran, found = check("probe", "--all")
+if not found and "can see the order of" not in ran.out + ran.err:
+    cannot_tell("no report")
+conclude([name + " passes" for name in found if passed(found[name])], 2)

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -83,7 +84,7 @@ class MisbehavingHandlerTest {
   }
 
   static final class Summer extends Idle {
-    final Map<String, Integer> amounts = new HashMap<>(Map.of("one", 1, "two", 2));
+    final Map<String, Integer> amounts = new HashMap<>(new TreeMap<>(Map.of("one", 1, "two", 2)));
 
     @Override
     public void start(Context context) {

@@ -11,10 +11,15 @@ import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -214,6 +219,139 @@ class SetOrderTest {
     }
   }
 
+  static final class StoredFirst extends Looker {
+    Set<Name> all;
+
+    @Override
+    public void receive(Object message, Context context) {
+      all = new HashSet<>(List.of(Name.values()));
+      seen = all.iterator().next();
+    }
+  }
+
+  static final class StoredInAMap extends Looker {
+    final Map<Integer, Set<Name>> byRank = new HashMap<>();
+
+    @Override
+    public void receive(Object message, Context context) {
+      byRank.computeIfAbsent(0, _ -> new HashSet<>()).addAll(List.of(Name.values()));
+      seen = byRank.get(0).iterator().next();
+    }
+  }
+
+  static final class StoredInAList extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      List<Object> all = new ArrayList<>();
+      all.add(new HashSet<>(List.of(Name.values())));
+      seen = "" + all;
+    }
+  }
+
+  sealed interface Key {}
+
+  record Numbered(int number, Optional<String> name) implements Key {}
+
+  record Badge(List<Name> names) implements Key {}
+
+  static final class WithEnumsInItsKeys extends Looker {
+    Set<Key> all;
+
+    @Override
+    public void receive(Object message, Context context) {
+      all = new HashSet<>(List.of(new Badge(List.of(Name.ANN)), new Badge(List.of(Name.BOB))));
+      seen = all.iterator().next();
+    }
+  }
+
+  static final class ThroughItsValues extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<Name, String> all = new HashMap<>();
+      Stream.of(Name.values()).forEach(name -> all.put(name, name.name()));
+      Collection<String> texts = all.values();
+      seen = texts.iterator().next();
+    }
+  }
+
+  static final class ThroughASupplier extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = List.copyOf(Stream.of(Name.values()).collect(Collectors.toCollection(HashSet::new)));
+    }
+  }
+
+  static final class ThroughALinkedSet extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<Name> linked = new LinkedHashSet<>();
+      linked.addAll(new HashSet<>(List.of(Name.values())));
+      seen = linked.iterator().next();
+    }
+  }
+
+  static final class ThroughATie extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var all = new HashSet<>(List.of(Name.values()));
+      seen = all.stream().min(Comparator.comparing(name -> name.name().length()));
+    }
+  }
+
+  static final class ThroughATieInATree extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var tree = new TreeSet<String>((one, other) -> one.length() - other.length());
+      tree.addAll(Set.of("ann", "bob"));
+      seen = tree.first();
+    }
+  }
+
+  interface Elder {
+    default Object pick() {
+      return both().iterator().next();
+    }
+  }
+
+  static final class Heir implements Elder {}
+
+  static final class InAnInheritedMethod extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new Heir().pick();
+    }
+  }
+
+  /** Both the orders that a copy tries have the same one in the middle. */
+  static final class InTheMiddle extends Looker {
+    final Set<Integer> all = Set.of(1, 2, 3);
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = List.copyOf(all).get(1);
+    }
+  }
+
+  /** Keys with one hash code stay in the order in which they came. */
+  static final class InACopy extends Looker {
+    final Set<String> all = new HashSet<>(Set.of("Aa", "BB", "C#"));
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = List.copyOf(all).get(1);
+    }
+  }
+
+  static final class Hoarder implements Monitor {
+    final Set<Name> all = new HashSet<>(List.of(Name.values()));
+    Object seen;
+
+    @Override
+    public void observe(Event event) {
+      seen = all.iterator().next();
+    }
+  }
+
   static final class Watcher implements Monitor {
     Object seen;
 
@@ -243,6 +381,7 @@ class SetOrderTest {
     return DynamicTest.stream(
         Stream.of(
             Named.of("monitor", check.of(check.subject().watchedBy("watcher", Watcher::new))),
+            Named.of("its field", check.of(check.subject().watchedBy("hoarder", Hoarder::new))),
             Named.of("predicate", Predicates.with(check)),
             Named.of("factory", check.of(Factories.bob()))),
         each -> assertThat(violationOf(each, OPTIONS).promise()).contains("can see the order of"));
@@ -269,7 +408,19 @@ class SetOrderTest {
             InALocalHashSet::new,
             InALocalHashMap::new,
             InGroups::new,
-            InAnInitializer::new),
+            InAnInitializer::new,
+            StoredFirst::new,
+            StoredInAMap::new,
+            StoredInAList::new,
+            WithEnumsInItsKeys::new,
+            ThroughItsValues::new,
+            ThroughASupplier::new,
+            ThroughALinkedSet::new,
+            ThroughATie::new,
+            ThroughATieInATree::new,
+            InAnInheritedMethod::new,
+            InTheMiddle::new,
+            InACopy::new),
         check ->
             assertThat(violationOf(check, OPTIONS).promise()).contains("can see the order of"));
   }
@@ -346,6 +497,25 @@ class SetOrderTest {
     }
   }
 
+  static final class HashesRecords extends Looker {
+    final Map<Integer, Set<Numbered>> byRank = new HashMap<>();
+
+    @Override
+    public void receive(Object message, Context context) {
+      byRank.computeIfAbsent(0, _ -> new HashSet<>()).add(new Numbered(1, Optional.empty()));
+      seen = byRank.values().stream().flatMap(Set::stream).toList();
+    }
+  }
+
+  static final class SortsByText extends Looker {
+    final Set<Key> all = new HashSet<>(List.of(new Badge(List.of()), new Badge(List.of(Name.ANN))));
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = all.stream().sorted(Comparator.comparing(Key::toString)).toList();
+    }
+  }
+
   @TestFactory
   Stream<DynamicTest> aMachineThatCannotPasses() {
     return forEach(
@@ -356,7 +526,9 @@ class SetOrderTest {
             Keeps::new,
             ReusesAVariable::new,
             FillsAndAsks::new,
-            HashesStrings::new),
+            HashesStrings::new,
+            HashesRecords::new,
+            SortsByText::new),
         check -> assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED));
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.machine.Machine;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.net.URL;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -50,6 +52,10 @@ final class Impurity {
               "java/util/UUID\\.randomUUID\\(.*",
               "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*",
               "java/lang/Thread\\.(start\\w*|of\\w+|currentThread)\\(.*"));
+
+  /** Where the checker's own classes are, which are not read. */
+  private static final String CHECKER =
+      Suite.class.getResource("Suite.class").toString().replace("Suite.class", "");
 
   private static final ClassValue<Optional<String>> FINDINGS =
       new ClassValue<>() {
@@ -89,10 +95,8 @@ final class Impurity {
     this.machine = machine;
     if (machine.isHidden()) {
       bodiesOf(machine).forEach(waiting::add);
-      return;
-    }
-    for (Class<?> each = machine; each != null; each = each.getSuperclass()) {
-      callsInto(each.getName().replace('.', '/')).forEach(waiting::add);
+    } else {
+      callsInto(machine.getName().replace('.', '/')).forEach(waiting::add);
     }
   }
 
@@ -154,7 +158,8 @@ final class Impurity {
     while (addInitializers()) {
       follow(false);
     }
-    return new UnorderedFlow(machine, List.copyOf(reached)).search();
+    return new UnorderedFlow(machine, List.copyOf(reached), new Declarations(this::classOf))
+        .search();
   }
 
   /**
@@ -165,11 +170,13 @@ final class Impurity {
       Call caller = waiting.remove();
       List<MethodModel> found = methodsFor(caller);
       reached.addAll(found);
-      for (Call callee :
-          found.stream()
-              .flatMap(method -> method.code().orElseThrow().elementStream())
-              .flatMap(Impurity::callsOf)
-              .toList()) {
+      Stream<Call> callees =
+          found.isEmpty()
+              ? parentsOf(caller.owner).map(it -> new Call(it, caller.name, caller.descriptor))
+              : found.stream()
+                  .flatMap(method -> method.code().orElseThrow().elementStream())
+                  .flatMap(Impurity::callsOf);
+      for (Call callee : callees.toList()) {
         if (strict
             && FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
           return caller + " calls " + callee;
@@ -209,13 +216,22 @@ final class Impurity {
     return !waiting.isEmpty();
   }
 
+  /** All the methods of a class, with those that it inherits. */
   private Stream<Call> callsInto(String owner) {
-    return methodsOf(owner)
-        .filter(method -> !method.methodName().equalsString("<clinit>"))
-        .map(
-            method ->
-                new Call(
-                    owner, method.methodName().stringValue(), method.methodType().stringValue()));
+    return Stream.concat(
+        methodsOf(owner)
+            .filter(method -> !method.methodName().equalsString("<clinit>"))
+            .map(
+                method ->
+                    new Call(
+                        owner,
+                        method.methodName().stringValue(),
+                        method.methodType().stringValue())),
+        parentsOf(owner).flatMap(this::callsInto));
+  }
+
+  private Stream<String> parentsOf(String owner) {
+    return classOf(owner).stream().flatMap(Declarations::parentsOf);
   }
 
   private List<MethodModel> methodsFor(Call call) {
@@ -251,18 +267,23 @@ final class Impurity {
   }
 
   private Stream<MethodModel> methodsOf(String owner) {
-    return classes.computeIfAbsent(owner, this::read).stream()
-        .flatMap(model -> model.methods().stream());
+    return classOf(owner).stream().flatMap(model -> model.methods().stream());
+  }
+
+  private Optional<ClassModel> classOf(String owner) {
+    return classes.computeIfAbsent(owner, this::read);
   }
 
   private Optional<ClassModel> read(String owner) {
     if (owner.startsWith("java/") || owner.startsWith("org/slf4j/")) {
       return Optional.empty();
     }
-    try (InputStream bytes = machine.getClassLoader().getResourceAsStream(owner + ".class")) {
-      return bytes == null
-          ? Optional.empty()
-          : Optional.of(ClassFile.of().parse(bytes.readAllBytes()));
+    URL file = machine.getClassLoader().getResource(owner + ".class");
+    if (file == null || file.getProtocol().equals("jrt") || file.toString().startsWith(CHECKER)) {
+      return Optional.empty();
+    }
+    try (InputStream bytes = file.openStream()) {
+      return Optional.of(ClassFile.of().parse(bytes.readAllBytes()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,11 +1,12 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.value.Values;
-import dev.piecewise.machine.Machine;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.Signature;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
@@ -31,6 +32,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Field;
@@ -40,18 +42,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Follows the sets and maps whose order is up to the JVM, and that no copy replaces with a
- * stand-in: those that a handler makes, and those in static fields. They are followed through
- * variables, fields, arguments and results. Whatever else takes one can see its order, unless it is
- * known not to. Fields and methods are told apart by name and type alone, which errs towards
- * refusal.
+ * Follows the sets and maps whose order is up to the JVM, from where they are made or lie in a
+ * static field, through variables, fields, arguments and results. Whatever else takes one can see
+ * its order, unless it is known not to. Methods are told apart by name and type alone, which errs
+ * towards refusal.
  */
 final class UnorderedFlow {
   private static final String ANY = "Ljava/lang/Object;";
@@ -63,6 +64,7 @@ final class UnorderedFlow {
               "java/util/Set\\.of\\((\\[|" + ANY + "L).*",
               "java/util/Map\\.of\\(" + ANY + ANY + "L.*",
               "java/util/(Set|Map)\\.(copyOf|ofEntries)\\(.*",
+              "java/util/IdentityHashMap\\.<init>.*",
               "java/util/stream/Collectors\\.toUnmodifiable(Set|Map)\\(.*"));
 
   /** These have one order in every JVM unless their keys hash by identity, as enums do. */
@@ -70,38 +72,33 @@ final class UnorderedFlow {
       Pattern.compile(
           String.join(
               "|",
-              "java/util/(Identity)?Hash(Set|Map)\\.(<init>|newHash\\w+)\\(.*",
-              "java/util/stream/Collectors\\.(toSet|toMap|groupingBy)\\((?!.*/Supplier;).*"));
+              "java/util/(concurrent/)?((Weak|Concurrent)?Hash\\w+|Properties)\\.(<init>|new\\w+)\\(.*",
+              "java/util/stream/Collectors\\.(toSet|to(Concurrent)?Map|groupingBy\\w*)\\((?!.*/Supplier;).*"));
 
-  private static final Pattern STEADY_KEYS =
-      Pattern.compile(
-          "Ljava/util/(Hash)?(Set|Map)<Ljava/lang/(String|Character|Boolean|Byte|Short|Integer|Long);.*");
+  /** Each may keep its last argument in the collection, and return what was there. */
+  private static final Pattern STORES =
+      Pattern.compile("java/util/\\w+\\.(add|put|putIfAbsent|computeIfAbsent|remove|replace)\\(.*");
 
-  /** A stream that comes out of each is in the order of the one that went in. */
-  private static final Pattern STREAMS_ON =
-      Pattern.compile("java/util/stream/\\w+\\.(filter|(flatM|m)ap\\w*|boxed|distinct)\\(.*");
+  private static final Pattern FILLS = Pattern.compile("java/util/\\w+\\.(add|put)All\\(.*");
 
-  /** Each shows the order of a hash set or map, or of a stream of one. */
-  private static final Pattern ITERATES =
-      Pattern.compile(
-          String.join(
-              "|",
-              "java/.*\\.((spl)?iterator|forEach\\w*|toArray|toString|replaceAll)\\(.*",
-              "java/lang/String\\w*\\.(valueOf|join|append)\\(.*",
-              "java/util/(\\w*(List|Deque|Queue)|Linked\\w+)\\.(<init>|copyOf|addAll|putAll)\\(.*",
-              "java/util/stream/\\w+\\.(toList|collect|reduce|find\\w+|limit|skip|\\w+While)\\(.*"));
-
-  private static final Pattern FILLS = Pattern.compile("java/util/\\w+\\.(add|put)(All)?\\(.*");
+  /** Each shows one value of a map to a function. */
+  private static final Pattern UPDATES =
+      Pattern.compile("java/util/\\w+\\.(merge|compute|computeIfPresent)\\(.*");
 
   /** The result of each is as unordered as what it was given. */
   private static final Pattern PASSES_ON =
       Pattern.compile(
           String.join(
               "|",
-              "java/util/\\w+\\.(keySet|values|entrySet|stream)\\(\\).*",
+              "java/util/\\w+\\.(keySet|entrySet)\\(\\).*",
+              "java/util/stream/Collectors\\.(toCollection|toMap|groupingBy|mapping)\\(.*",
               "java/util/Hash(Set|Map)\\.<init>.*",
               "java/util/Objects\\.requireNonNull\\(.*",
               "java/util/Collections\\.unmodifiable(Set|Map|Collection)\\(.*"));
+
+  /** So is the result of these, but its type does not name the keys. */
+  private static final Pattern HIDES_KEYS =
+      Pattern.compile("java/util/\\w+\\.(values|stream)\\(\\).*");
 
   /** The result of each holds what it was given. */
   private static final Pattern WRAPS =
@@ -110,24 +107,24 @@ final class UnorderedFlow {
   private static final Pattern TAKES_OUT =
       Pattern.compile("java/util/\\w+\\.(get|getOrDefault|getFirst|getLast|orElseThrow)\\(.*");
 
-  /** What goes to the context is copied before a handler gets it back. */
+  /** A sorted collection that exists already may have a comparator with ties. */
   private static final Pattern BLIND =
       Pattern.compile(
           String.join(
               "|",
-              "java/.*\\.(contains(All|Key|Value)?|isEmpty|size|equals|hashCode)\\(.*",
+              "java/.*\\.(contains(All|Key|Value)?|isEmpty|size|clear|equals|hashCode)\\(.*",
               "java/util/\\w+\\.(removeAll|retainAll|disjoint)\\(.*",
-              "java/util/(Tree|Sorted|Navigable|Enum)(Set|Map)\\.(<init>|addAll|putAll|copyOf)\\(.*",
+              "java/util/(Tree(Set|Map)\\.<init>|Enum(Set|Map)\\.(<init>|addAll|putAll|copyOf))\\(.*",
               "java/util/stream/Stream\\.(sorted|count)\\(\\).*",
-              "dev/piecewise/machine/(Model)?Context\\.(send|setTimer|onSuspicion|soon|cancel|note)\\(.*"));
+              "dev/piecewise/checker/(Piece\\.(startOn|reserve)|Faults\\.<init>)\\(.*",
+              "dev/piecewise/machine/(Model)?Context\\.(cancel|note)\\(.*"));
 
   /**
    * A value whose order is up to the JVM. Any other value is null.
    *
    * @param nested whether what it holds may be such a value too
-   * @param hashed whether it is a new {@code HashSet} or {@code HashMap}. Those are common and
-   *     mostly harmless, so one is followed only until it is stored, and exposed only by what
-   *     iterates
+   * @param hashed whether only the hash codes of keys are in doubt, so that a declared type can
+   *     clear it
    */
   private record Mark(String origin, boolean nested, boolean hashed) {
     Mark(String origin, boolean nested) {
@@ -135,17 +132,25 @@ final class UnorderedFlow {
     }
 
     static Mark either(Mark one, Mark other) {
-      return one == null || (other != null && other.weight() > one.weight()) ? other : one;
+      if (isOrderly(one) || isOrderly(other)) {
+        return !isOrderly(one) ? one : !isOrderly(other) ? other : null;
+      }
+      return new Mark(
+          one.hashed && !other.hashed ? other.origin : one.origin,
+          one.nested || other.nested,
+          one.hashed && other.hashed);
     }
 
-    static Mark stored(Mark mark) {
-      return mark == null || mark.hashed ? null : mark;
-    }
-
-    private int weight() {
-      return hashed ? 0 : nested ? 2 : 1;
+    static boolean isOrderly(Mark mark) {
+      return mark == null || mark.equals(STEADY) || mark.equals(BY_TEXT);
     }
   }
+
+  /** On the stack only: a collection whose type admits no hash set or map with unsteady keys. */
+  private static final Mark STEADY = new Mark("steady", false);
+
+  /** On the stack only: {@code toString}, or a comparator by it, which is taken to have no ties. */
+  private static final Mark BY_TEXT = new Mark("by text", false);
 
   private record Variable(Label at, int slot) {}
 
@@ -155,6 +160,7 @@ final class UnorderedFlow {
 
   private final Class<?> machine;
   private final List<MethodModel> methods;
+  private final Declarations declarations;
   private final Set<String> signatures = new HashSet<>();
   private final Set<String> constantsRead = new HashSet<>();
 
@@ -163,12 +169,14 @@ final class UnorderedFlow {
 
   private final List<Mark> stack = new ArrayList<>();
   private final Map<Integer, Mark> variables = new HashMap<>();
+  private final Map<Integer, LocalVariableType> declared = new HashMap<>();
   private int highestSlot;
   private int deepestMark;
   private Mark exposed;
   private boolean changed;
 
-  UnorderedFlow(Class<?> machine, List<MethodModel> methods) {
+  UnorderedFlow(Class<?> machine, List<MethodModel> methods, Declarations declarations) {
+    this.declarations = declarations;
     this.methods = methods;
     this.machine = machine;
     methods.forEach(method -> signatures.add(signatureOf(method)));
@@ -195,6 +203,7 @@ final class UnorderedFlow {
   private void follow(MethodModel method, List<CodeElement> body) {
     stack.clear();
     variables.clear();
+    declared.clear();
     for (int slot = 0; slot <= slotsOf(method.methodTypeSymbol()); slot++) {
       variables.put(slot, marks.get(new Parameter(signatureOf(method), slot)));
     }
@@ -202,16 +211,14 @@ final class UnorderedFlow {
         body.stream()
             .flatMap(each -> each instanceof ExceptionCatch it ? Stream.of(it.handler()) : null)
             .toList();
-    Map<Label, List<LocalVariableType>> steady =
+    Map<Label, List<LocalVariableType>> scopes =
         body.stream()
             .flatMap(each -> each instanceof LocalVariableType it ? Stream.of(it) : null)
-            .filter(it -> STEADY_KEYS.matcher(it.signature().stringValue()).matches())
             .collect(Collectors.groupingBy(LocalVariableType::startScope));
     for (CodeElement element : body) {
       if (element instanceof LabelTarget target) {
-        steady
-            .getOrDefault(target.label(), List.of())
-            .forEach(it -> variables.put(it.slot(), Mark.stored(variables.get(it.slot()))));
+        declared.values().removeIf(it -> it.endScope().equals(target.label()));
+        scopes.getOrDefault(target.label(), List.of()).forEach(it -> declared.put(it.slot(), it));
       }
       handlers.forEach(this::carryVariablesTo);
       step(method, element);
@@ -221,13 +228,13 @@ final class UnorderedFlow {
   private void step(MethodModel method, CodeElement element) {
     switch (element) {
       case LabelTarget target -> arriveAt(target.label());
-      case LoadInstruction load -> push(load.typeKind(), variables.get(load.slot()));
+      case LoadInstruction load -> push(load.typeKind(), load(load.slot()));
       case StoreInstruction store -> variables.put(store.slot(), pop(store.typeKind().slotSize()));
       case ConstantInstruction constant -> push(constant.typeKind(), null);
       case NewObjectInstruction _ -> stack.add(null);
       case NewMultiArrayInstruction array -> pop(array.dimensions() - 1);
       case ArrayLoadInstruction load -> push(load.typeKind(), pop(2));
-      case ArrayStoreInstruction store -> expose(Mark.stored(pop(2 + store.typeKind().slotSize())));
+      case ArrayStoreInstruction store -> expose(pop(2 + store.typeKind().slotSize()));
       case ConvertInstruction convert -> {
         pop(convert.fromType().slotSize());
         push(convert.toType(), null);
@@ -250,11 +257,12 @@ final class UnorderedFlow {
       case TableSwitchInstruction table -> jumpToAny(table.cases(), table.defaultTarget());
       case LookupSwitchInstruction table -> jumpToAny(table.cases(), table.defaultTarget());
       case ReturnInstruction result -> {
-        mark(signatureOf(method), pop(result.typeKind().slotSize()));
+        Mark returned = pop(result.typeKind().slotSize());
+        mark(signatureOf(method), seenAs(Declarations.resultOf(method), returned));
         forget();
       }
       case ThrowInstruction _ -> forget();
-      case FieldInstruction field -> access(method, field);
+      case FieldInstruction field -> access(field);
       case InvokeInstruction call -> invoke(method, call);
       case InvokeDynamicInstruction call -> link(method, call);
       default -> {}
@@ -285,39 +293,61 @@ final class UnorderedFlow {
     }
   }
 
-  private void access(MethodModel method, FieldInstruction field) {
-    String signature = field.name() + ":" + field.type();
-    TypeKind kind = TypeKind.from(field.typeSymbol());
-    // A machine is copied between its constructor and its first step.
-    String early = isConstructor(method) ? "new " + signature : signature;
-    switch (field.opcode()) {
-      case PUTFIELD -> {
-        mark(isOfMachine(method) ? early : signature, Mark.stored(pop(kind.slotSize())));
-        pop(1);
-      }
-      case PUTSTATIC -> mark(signature, Mark.stored(pop(kind.slotSize())));
-      case GETFIELD -> {
-        pop(1);
-        push(kind, Mark.either(marks.get(signature), marks.get(early)));
-      }
-      default -> {
-        if (kind == TypeKind.REFERENCE && constantsRead.add(field.owner().name() + signature)) {
-          markConstant(field, signature);
-        }
-        push(kind, marks.get(signature));
-      }
-    }
+  private Mark load(int slot) {
+    LocalVariableType variable = declared.get(slot);
+    return seenAs(variable == null ? null : variable.signatureSymbol(), variables.get(slot));
   }
 
-  private void markConstant(FieldInstruction read, String signature) {
+  /** What is known of a value once it has passed through a place of this declared type. */
+  private Mark seenAs(Signature type, Mark mark) {
+    if (type == null || (mark != null && !mark.hashed)) {
+      return mark;
+    }
+    boolean holdsOnlySteady = declarations.holdsOnlySteadyKeys(type);
+    if (mark != null) {
+      boolean nested = !holdsOnlySteady && (mark.nested || declarations.holdsUnsteadyKeys(type));
+      if (nested || !declarations.hasSteadyKeys(type)) {
+        return new Mark(mark.origin, nested, true);
+      }
+    }
+    return holdsOnlySteady ? STEADY : null;
+  }
+
+  private void access(FieldInstruction access) {
+    TypeKind kind = TypeKind.from(access.typeSymbol());
+    String owner = access.owner().asInternalName();
+    Optional<FieldModel> field =
+        kind == TypeKind.REFERENCE
+            ? declarations.field(owner, access.name().stringValue())
+            : Optional.empty();
+    String place =
+        field.map(it -> it.parent().orElseThrow().thisClass().asInternalName()).orElse(owner)
+            + "."
+            + access.name();
+    if (access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC) {
+      mark(place, pop(kind.slotSize()));
+      pop(access.opcode() == Opcode.PUTFIELD ? 1 : 0);
+      return;
+    }
+    if (access.opcode() == Opcode.GETFIELD) {
+      pop(1);
+    } else if (field.isPresent() && constantsRead.add(place)) {
+      markConstant(access, place);
+    }
+    push(kind, seenAs(field.map(Declarations::typeOf).orElse(null), marks.get(place)));
+  }
+
+  private void markConstant(FieldInstruction read, String place) {
     String origin = read.owner().asSymbol().displayName() + "." + read.name();
     Values.forEachUnordered(
         valueOf(read),
         (holder, nested) ->
             mark(
                 holder == null
-                    ? signature
-                    : holder.getName() + ":" + holder.getType().descriptorString(),
+                    ? place
+                    : holder.getDeclaringClass().getName().replace('.', '/')
+                        + "."
+                        + holder.getName(),
                 new Mark(holder == null ? origin : "a set or map in " + origin, nested)));
   }
 
@@ -328,35 +358,59 @@ final class UnorderedFlow {
         call(caller, call.owner().asInternalName(), call.name() + "" + call.type(), given);
     if (!call.name().equalsString("<init>")) {
       push(TypeKind.from(type.returnType()), result);
+    } else if (caller.parent().orElseThrow().superclass().equals(Optional.of(call.owner()))) {
+      // A subclass of a hash set or map is not followed.
+      expose(result);
     } else if (result != null) {
       pop(1);
       stack.add(result);
     }
   }
 
-  /** A lambda is taken to be called with what it captures, by code that looks at its result. */
+  /**
+   * A lambda is taken to be called with what it captures. It holds the hash sets that it returns,
+   * and the order of any other set that it returns is taken to be seen.
+   */
   private void link(MethodModel caller, InvokeDynamicInstruction call) {
     List<Mark> given = take(slotsOf(call.typeSymbol()));
     String linker = call.bootstrapMethod().owner().displayName();
+    ClassDesc face = call.typeSymbol().returnType();
+    Mark result = null;
     if (linker.equals("LambdaMetafactory")) {
       var body = (DirectMethodHandleDesc) call.bootstrapArgs().get(1);
       String owner = body.owner().descriptorString().replaceAll("^L|;$", "");
-      expose(Mark.stored(call(caller, owner, body.methodName() + body.lookupDescriptor(), given)));
+      String signature = body.methodName() + body.lookupDescriptor();
+      Mark returned = call(caller, owner, signature, given);
+      if (returned == null) {
+        result = signature.equals("toString()Ljava/lang/String;") ? BY_TEXT : null;
+      } else if (returned.hashed && face.packageName().equals("java.util.function")) {
+        result = holding(returned);
+      } else {
+        expose(returned);
+      }
     } else if (!linker.equals("SwitchBootstraps")) {
       given.forEach(this::expose);
     }
-    push(TypeKind.from(call.typeSymbol().returnType()), null);
+    push(TypeKind.from(face), result);
+  }
+
+  private static Mark holding(Mark mark) {
+    return new Mark(mark.origin, true, mark.hashed);
   }
 
   private Mark call(MethodModel caller, String owner, String signature, List<Mark> given) {
     String callee = owner + "." + signature;
-    Mark any = given.stream().filter(Objects::nonNull).reduce(null, Mark::either);
+    Mark any = given.stream().reduce(null, Mark::either);
     boolean mayMake = owner.startsWith("java/util/");
     if (mayMake && MAKES.matcher(callee).matches()) {
       boolean nested = any != null && (any.nested || !signature.startsWith("copyOf"));
       return new Mark("a set or map that " + nameOf(caller) + " makes", nested);
-    } else if (mayMake && HASHES.matcher(callee).matches() && Mark.stored(any) == null) {
-      return new Mark("a hash set or map that " + nameOf(caller) + " makes", false, true);
+    } else if (mayMake && HASHES.matcher(callee).matches() && (any == null || any.hashed)) {
+      boolean nested = any != null && (any.nested || owner.endsWith("Collectors"));
+      return new Mark("a hash set or map that " + nameOf(caller) + " makes", nested, true);
+    } else if (callee.startsWith("java/util/Comparator.comparing(")
+        && given.equals(List.of(BY_TEXT))) {
+      return BY_TEXT;
     } else if (any == null) {
       return marks.get(signature);
     } else if (!owner.startsWith("java/") && signatures.contains(signature)) {
@@ -364,27 +418,53 @@ final class UnorderedFlow {
         mark(new Parameter(signature, slot), given.get(slot));
       }
       return marks.get(signature);
-    } else if (PASSES_ON.matcher(callee).matches()
-        || (callee.startsWith("java/util/stream/Stream.collect(") && given.getFirst() == null)) {
-      return any;
-    } else if (any.hashed) {
-      expose(ITERATES.matcher(callee).matches() ? any : null);
-      return STREAMS_ON.matcher(callee).matches() ? any : null;
-    } else if (FILLS.matcher(callee).matches()
-        && given.stream().skip(1).allMatch(Objects::isNull)) {
+    }
+    return callLibrary(callee, given, any);
+  }
+
+  private Mark callLibrary(String callee, List<Mark> given, Mark any) {
+    Mark receiver = given.getFirst();
+    Mark rest = given.stream().skip(1).reduce(null, Mark::either);
+    if (PASSES_ON.matcher(callee).matches()
+        || (callee.startsWith("java/util/stream/Stream.collect(") && Mark.isOrderly(receiver))) {
+      return callee.contains("Collectors.") && !callee.contains(".toCollection")
+          ? holding(any)
+          : any;
+    } else if (HIDES_KEYS.matcher(callee).matches()) {
+      return new Mark(any.origin, any.nested);
+    } else if (STORES.matcher(callee).matches() && (rest == null || admits(receiver, rest))) {
+      return Mark.isOrderly(receiver) || !receiver.nested ? null : receiver;
+    } else if (FILLS.matcher(callee).matches() && (rest == null || isAlike(receiver, rest))) {
+      return null;
+    } else if (!any.nested && rest == null && UPDATES.matcher(callee).matches()) {
+      return null;
+    } else if (!any.nested
+        && callee.startsWith("java/util/stream/Stream.sorted(")
+        && BY_TEXT.equals(given.getLast())) {
       return null;
     } else if (WRAPS.matcher(callee).matches()) {
-      return new Mark(any.origin, true);
+      return holding(any);
     } else if (TAKES_OUT.matcher(callee).matches()) {
-      return any.nested || (given.size() > 2 && given.getLast() != null) ? any : null;
+      return any.nested || (given.size() > 2 && !Mark.isOrderly(given.getLast())) ? any : null;
     } else if (!BLIND.matcher(callee).matches() || (any.nested && keepsElements(callee))) {
       expose(any);
     }
     return null;
   }
 
+  private static boolean isAlike(Mark one, Mark other) {
+    return one != null && one.hashed && other.hashed && (one.nested || !other.nested);
+  }
+
+  /** Whether a hash set that is put there is harmless, or is followed when it is taken out. */
+  private static boolean admits(Mark collection, Mark element) {
+    return element.hashed
+        && collection != null
+        && (collection.nested || Mark.isOrderly(collection));
+  }
+
   private static boolean keepsElements(String callee) {
-    return callee.matches("java/.*\\.(<init>|addAll|putAll|copyOf|sorted)\\(.*");
+    return callee.matches(".*\\.(<init>|addAll|putAll|copyOf|sorted|startOn|reserve)\\(.*");
   }
 
   private void jumpToAny(List<SwitchCase> cases, Label otherwise) {
@@ -397,7 +477,7 @@ final class UnorderedFlow {
   private void jumpTo(Label label) {
     carryVariablesTo(label);
     for (int fromTop = 0; fromTop < stack.size(); fromTop++) {
-      if (stack.reversed().get(fromTop) != null) {
+      if (!Mark.isOrderly(stack.reversed().get(fromTop))) {
         deepestMark = Math.max(deepestMark, fromTop);
         mark(new Operand(label, fromTop), stack.reversed().get(fromTop));
       }
@@ -429,7 +509,7 @@ final class UnorderedFlow {
   }
 
   private void mark(Object place, Mark mark) {
-    if (mark != null) {
+    if (!Mark.isOrderly(mark)) {
       Mark before = marks.get(place);
       changed |= !marks.merge(place, mark, Mark::either).equals(before);
     }
@@ -468,17 +548,6 @@ final class UnorderedFlow {
     return method.parent().orElseThrow().thisClass().asSymbol().displayName()
         + "."
         + method.methodName().stringValue();
-  }
-
-  private static boolean isConstructor(MethodModel method) {
-    return method.methodName().equalsString("<init>");
-  }
-
-  private boolean isOfMachine(MethodModel method) {
-    String owner = method.parent().orElseThrow().thisClass().asInternalName().replace('/', '.');
-    return Stream.<Class<?>>iterate(machine, Objects::nonNull, Class::getSuperclass)
-            .anyMatch(each -> each.getName().equals(owner))
-        && Machine.class.isAssignableFrom(machine);
   }
 
   private Object valueOf(FieldInstruction read) {
