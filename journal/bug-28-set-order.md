@@ -44,11 +44,14 @@ harmless sum in `Books`, which now sorts first. Scanning them all takes about 3.
 **Fix.** A hash set or map is now followed as `Set.of` is, through fields too, and whatever is not known to be blind to its order is refused. Only a declared type clears it. `Declarations` tells whether the keys of a field, variable or result
 hash alike in every JVM: strings, numbers, `Bytes`, and the records, sealed interfaces and collections that are made of those alone. The list of ways to iterate is gone. So are the exemptions for what a machine's constructor stores,
 for a bare set that is sent, and for `addAll` on a sorted set, whose comparator may have ties. The scan also follows a call to a method that is inherited from an interface.
+The scan also reads each suite as one program, before the clock of its first search starts. That covers its own code, what it wraps in `Predicate.not`, and a set that one part makes and another iterates. A finding is a `CompositionError`.
 
 **Tests.** `SetOrderTest` has twelve more machines and a monitor that are refused. All but `ThroughItsValues`, which guards the new exemption, passed their checks before. Two more machines must not be refused.
+`SuiteOrderTest` has four suites that are refused, and that passed before, and one that must not be.
 
 **Cost.** More code is refused although its order does not matter: whatever iterates a hash set of enums, or of keys that are declared as `Object` or a type variable, or a `Set.of` in a field, or a hash copy of one. So is a hash set that is put in
 a collection whose type does not tell of it. One test had to change ([changed tests](changed-tests.md)). None of the store's machines and monitors is refused.
+One finding stops all the checks of a suite. To read a suite takes up to 0.9 s, once in each process that searches, and 1.5 to 3 s for all ten that are read. Replays do not pay it.
 
 **What failed.**
 
@@ -63,5 +66,5 @@ a collection whose type does not tell of it. One test had to change ([changed te
 - A record's own `toString` prints a set in the JVM's order. The fix left to try is the refusal above, once `Shards.Recipe` has a `toString` of its own.
 - A sort in the natural order or by `toString` keeps the JVM's order among unequal elements that tie.
 - The scan does not read a check that drives a library, nor code that is reached by reflection. It believes declared types, which an unchecked cast can belie.
-- Machines, monitors, predicates and factories are read one by one. A set that passes from one to another, or comes from the suite's own code, goes unseen, and so does what lies behind `Predicate.not`.
+- A check that is run without `Options.suite` has its machines, monitors, predicates and factories read one by one. A set that passes from one to another, or comes from the code that built the check, goes unseen.
 - `HashMap` orders keys with equal hash codes by identity once more than eight keys share a bucket, unless they are comparable. No type shows that.

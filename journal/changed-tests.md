@@ -394,4 +394,4 @@ It agrees with the judgements above, and adds these.
 | Test | Change |
 |---|---|
 | `MisbehavingHandlerTest.iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion, but the machine fills its `HashMap` from a sorted map. A copy of `Map.of` keeps the JVM's order among keys that collide, so to iterate one is now refused (`SetOrderTest.InACopy`) |
-| `known-issues/run B28` | Its four checks are refused, or are in the list of what is left. It now shows a record's `toString` |
+| `known-issues/run B28` | Its four checks are refused. It now shows a record's `toString` |

@@ -4,6 +4,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.step.Impurity;
 import dev.piecewise.checker.step.Turns;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class Agenda {
   private final Duration time;
   private final Turns turns;
   private final Runnable onViolation;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private final int deep;
 
   /**
@@ -45,6 +46,11 @@ public final class Agenda {
    * @param alarm runs as soon as one is, before its trace is shortened
    */
   public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
+    // The suites are read first, so that this takes no time from the searches.
+    items.stream()
+        .filter(item -> item.check.library().isEmpty())
+        .forEach(item -> Impurity.requireOrderUnseen(item.options.suite()));
+    startNanos = System.nanoTime();
     this.items = items;
     this.time = time;
     turns = new Turns(threads);

@@ -14,6 +14,7 @@ import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Impurity;
 import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.world.History;
 import java.nio.file.Path;
@@ -69,6 +70,7 @@ public final class Checker {
     if (check.library().isPresent()) {
       return new Reexecution(check, options, share, onViolation).run();
     }
+    Impurity.requireOrderUnseen(options.suite());
     try (var crew = new Crew(options)) {
       session = new Session(check, options, crew, new Allowance(options, share));
       if (isOnAgenda() && check.search().samples()) {

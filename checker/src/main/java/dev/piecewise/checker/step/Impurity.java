@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.machine.Machine;
@@ -37,9 +38,10 @@ import java.util.stream.Stream;
  * Reads a machine's bytecode for clocks, randomness and threads. Running a handler twice cannot be
  * trusted to show them: two readings of a clock are usually equal. Nor does it show the order of a
  * set that is constant or new, which changes only from one JVM to the next. For that it also reads
- * the static initializers that the code relies on, and monitors, predicates and factories.
+ * the static initializers that the code relies on, monitors, predicates and factories, and whole
+ * suites.
  */
-final class Impurity {
+public final class Impurity {
   private static final Pattern FORBIDDEN =
       Pattern.compile(
           String.join(
@@ -150,6 +152,22 @@ final class Impurity {
             });
   }
 
+  /**
+   * Reads all that a suite can make as one program, since a set may be made by one machine, factory
+   * or the suite itself, and iterated by another or by a predicate.
+   *
+   * @param suite null if the check has none
+   * @throws CompositionError if any of that code can see the JVM's order of a set
+   */
+  public static synchronized void requireOrderUnseen(Class<? extends Suite> suite) {
+    Optional<String> finding = Optional.ofNullable(suite).flatMap(FINDINGS::get);
+    if (finding.isPresent()) {
+      throw new CompositionError(
+          "The checks of %s are not deterministic: %s. Use a list, a TreeSet or a TreeMap.",
+          suite.getSimpleName(), finding.get());
+    }
+  }
+
   private String search() {
     String forbidden = follow(Machine.class.isAssignableFrom(machine));
     if (forbidden != null) {
@@ -202,14 +220,20 @@ final class Impurity {
     return !waiting.isEmpty();
   }
 
-  /** A call may also reach a method of that name in any class that the code constructs. */
+  /**
+   * A call may also reach a method of that name in any class that the code constructs. The checker
+   * may call any method of what a suite constructs.
+   */
   private boolean addImplementations() {
     Set<String> called =
         seen.stream().map(call -> call.name + call.descriptor).collect(Collectors.toSet());
     for (Call made : seen.stream().filter(call -> call.name.equals("<init>")).toList()) {
       callsInto(made.owner)
           .filter(
-              call -> !call.name.equals("<init>") && called.contains(call.name + call.descriptor))
+              call ->
+                  !call.name.equals("<init>")
+                      && (Suite.class.isAssignableFrom(machine)
+                          || called.contains(call.name + call.descriptor)))
           .filter(seen::add)
           .forEach(waiting::add);
     }
