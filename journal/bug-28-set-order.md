@@ -51,7 +51,7 @@ The scan also reads each suite as one program, before the clock of its first sea
 
 **Cost.** More code is refused although its order does not matter: whatever iterates a hash set of enums, or of keys that are declared as `Object` or a type variable, or a `Set.of` in a field, or a hash copy of one. So is a hash set that is put in
 a collection whose type does not tell of it. One test had to change ([changed tests](changed-tests.md)). None of the store's machines and monitors is refused.
-One finding stops all the checks of a suite. To read a suite takes up to 0.9 s, once in each process that searches, and 1.5 to 3 s for all ten that are read. Replays do not pay it.
+One finding stops all the checks of a suite. To read a suite takes up to 1.7 s on a busy machine, once in each process that searches, and 1.4 to 3.6 s for all ten that are read. Replays do not pay it.
 
 **What failed.**
 
