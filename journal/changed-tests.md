@@ -397,3 +397,10 @@ It agrees with the judgements above, and adds these.
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
 | The trace `repeated-split-copies-attempts-without-rows` has one more row in six lines | A split that is made again now names its loss. The steps and the violation are the same |
+
+# The order of a set: B28
+
+| Test | Change |
+|---|---|
+| `MisbehavingHandlerTest.iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion, but the machine fills its `HashMap` from a sorted map. A copy of `Map.of` keeps the JVM's order among keys that collide, so to iterate one is now refused (`SetOrderTest.InACopy`) |
+| `known-issues/run B28` | Its four checks are refused. It now shows a record's `toString` |
