@@ -89,11 +89,12 @@ final class Election {
 
   /** Only a replica that knows of no leader is asked this. */
   void onPoll(Raft.Poll poll, Context context) {
-    if (poll.term() <= self.term()) {
-      self.send(poll.candidate(), new Raft.Outdated(self.term()), context);
+    // A voter must learn of this candidate's term from its request, or it could not vote in it.
+    if (phase == Phase.STANDING && poll.term() >= self.term()) {
       return;
     }
-    if (phase == Phase.STANDING) {
+    if (poll.term() <= self.term()) {
+      self.send(poll.candidate(), new Raft.Outdated(self.term()), context);
       return;
     }
     int comparison = poll.last().compareTo(log.furthest());

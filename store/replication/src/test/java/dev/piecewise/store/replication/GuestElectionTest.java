@@ -141,6 +141,28 @@ class GuestElectionTest {
     assertThat(nodes.get(1).replica.status().elected()).isTrue();
   }
 
+  @Test
+  void aCandidateWithASlowDiskDoesNotUseUpItsVotersVote() {
+    nodes.forEach(Node::boot);
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Found(ALL)));
+    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    beat(5);
+    Node candidate = nodes.get(1);
+    Node voter = nodes.get(2);
+    nodes.getFirst().hears = 0;
+    candidate.syncs = false;
+    voter.fire(Reminder.Plain.TIMEOUT);
+    candidate.fire(Reminder.Plain.TIMEOUT);
+
+    voter.fire(Reminder.Plain.TIMEOUT);
+    candidate.syncs = true;
+    candidate.sync(new Reminder.CandidacySynced(candidate.replica.status().term()));
+    settle();
+
+    assertThat(candidate.replica.status().elected()).isTrue();
+  }
+
   /** Node 0 leads them, and the topology lists the third as a guest. */
   private List<Node> foundOnTwo() {
     List<Node> members = nodes.subList(0, 2);
