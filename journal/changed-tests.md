@@ -396,6 +396,7 @@ It agrees with the judgements above, and adds these.
 | `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
+| The patch `old-disks-take-a-shard-back` also takes out B146's rule | Two rules now stop that run, so the bug comes back only without both |
 | The trace `repeated-split-copies-attempts-without-rows` has one more row in six lines | A split that is made again now names its loss. The steps and the violation are the same |
 
 # The order of a set: B28
