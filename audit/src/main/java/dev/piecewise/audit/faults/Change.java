@@ -64,8 +64,7 @@ final class Change {
     int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
     var targets = new ArrayList<>(strangers.subList(0, newcomers));
     dice.shuffled(shard.replicas()).stream().limit(REPLICAS - newcomers).forEach(targets::add);
-    if (!nodes.containsAll(targets)) {
-      // If no node answers, the status shows the shards as they were founded.
+    if (!nodes.containsAll(targets) && mayBeOutOfDate(status, shard)) {
       throw new Miss("the status lists a node that has been removed");
     }
     String to = commaSeparated(targets.stream().sorted().toList());
@@ -74,6 +73,14 @@ final class Change {
         List.of("move", Integer.toString(shard.id()), "--to", to),
         parties(status, shard, strangers.subList(0, newcomers)),
         now -> Set.copyOf(now.ownerOf(slot).replicas()).equals(Set.copyOf(targets)));
+  }
+
+  /**
+   * A status has the latest map among the nodes that answer, and the founding one if none has any.
+   * So a shard may serve and still be shown as it was, if the nodes that know better are down.
+   */
+  private static boolean mayBeOutOfDate(Status status, Status.Shard shard) {
+    return shard.state().equals("unavailable") || status.ids().stream().anyMatch(status::isDown);
   }
 
   /** To just these nodes. The first is to lead. */

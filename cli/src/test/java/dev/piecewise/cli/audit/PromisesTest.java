@@ -48,7 +48,7 @@ class PromisesTest {
                 .toList());
     assertThat(report.changes().stream().map(Event::kind))
         .as("what went on behind the faults")
-        .contains("join", "drain", "remove");
+        .contains("join", "drain", "remove", "move", "split");
     assertThat(Files.readString(Path.of(report.page()))).contains("<svg", "kill-all");
   }
 
