@@ -307,15 +307,31 @@ public final class ShardModel implements SharedModel<Object> {
     }
   }
 
-  /** Only a fellow can be left in doubt for good, and only while its own part is undecided. */
+  /**
+   * Only a fellow can be left in doubt for good, and only while its own part is undecided. A
+   * coordinator names no slots, so it may be told that a vote which was never kept is forgotten.
+   */
   private boolean mayThin(Ballot ballot, Ref<?> asker) {
     if (held.containsKey(ballot.name())) {
       return false;
     }
-    return !asker.face().equals(Fellow.SHARD)
-        || (ballot.appealed != null
-            && ballot.appealed.stream()
-                .allMatch(it -> it == ballot.slot || clearances.isClear(ballot.attempt, it)));
+    if (asker.face().equals(Fellow.SHARD)) {
+      return ballot.appealed != null && othersAreClear(ballot, ballot.appealed);
+    }
+    return !isKeptForFellows(ballot) || othersAreClear(ballot, ballot.prepare.slots());
+  }
+
+  /** Not a vote from the past, whose slots may have been called clear before the model began. */
+  private boolean isKeptForFellows(Ballot ballot) {
+    return ballot.vote != null
+        && !(ballot.vote instanceof Vote.No)
+        && pasts.stream().allMatch(past -> past.voteOn(ballot.name()) == null)
+        && ballot.prepare != null;
+  }
+
+  private boolean othersAreClear(Ballot ballot, List<Integer> slots) {
+    return slots.stream()
+        .allMatch(it -> it == ballot.slot || clearances.isClear(ballot.attempt, it));
   }
 
   private void offerAging(Actions actions) {
