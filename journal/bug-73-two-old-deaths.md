@@ -18,6 +18,7 @@ damaged disk, but the third tells of the return, and from then on the returned n
 [B135](bug-135-absent-nodes-had-no-witness.md). The host of a sole member, and a folder whose founding is unconfirmed, still wait for absent nodes. This is an argument only: no check has enough nodes to reach an absence.
 
 **Tests.** Three of the first four cases of `AbsencesTest` fail without the fix; the other shows the limit below. The script `two-old-deaths.py`, on twelve nodes, healed 7 s after the restart.
+`OldDeathsTest` has that case on eight real nodes, and fails without the fix.
 
 **Cost.** Members have one more field, so folders are in format 5. A node that was absent never holds the directory again: `move` refuses that, and a repair of the directory needs a spare that was never absent,
 or a new node. Six traces were edited to name the new field, and `NodeTest` expects the new format. A forced recovery puts a new directory on such a node only if too few others survive.

@@ -378,4 +378,4 @@ It agrees with the judgements above, and adds these.
 | The audit's `Change.move` gives up if a replica that it would keep is on no node that it knows as a holder | Its reason is a status from no node, or from one that is out of date. But it also passed over a serving shard that lists a removed node. Nothing counted the moves behind the faults, and nothing did before | It gives up only if the status may be out of date: the shard is `unavailable`, or a node is down. The first alone would not do, since two nodes with an old map can serve a shard while all that know better are silent. `ChangeTest` has these cases, and one fails with the old rule. `PromisesTest` demands a move and a split among the changes: moves follow each other behind some twenty faults, and a split is asked for before every second of those |
 | `conform` always uses the model that thins | That model could tell a *coordinator* `Forgotten` about any part that it no longer held. It used to need a seal from the other shards. So a vote that was forgotten too soon showed only if a fellow asked, and otherwise cost an `-INDOUBT`. The checks without `thins` are as before | Restored as far as the store allows. A vote that was cast for an attempt across shards, and is not a no, may be called forgotten only once its other slots are clear. `ThinningRecordingTest` has that case, which fails with the old model. The rest stays loose, because the store rightly does it: a coordinator names no slots, so a thinning shard cannot tell a vote that it never cast from one that it deleted, and says `Forgotten` of both. With that demanded of every vote, `participant.refines-shard.thinned` failed on correct code in four steps. A vote from before a recording is also exempt, since its slots may have been called clear before it |
 | `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes now send messages that no check sends, and a wrong citation passes. Only `CitationsTest`, `HostTest` and `RestoreTest` guard them | Give the replicas of one whole-system check their shard, with the invariant that a cited place is committed |
-| `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case has `AbsencesTest`, and no test on real processes | Keep the twelve nodes as a case that must pass |
+| `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case had `AbsencesTest`, and no test on real processes | Restored. `OldDeathsTest` has the fixed case on eight real nodes, the fewest in which two can be absent. It takes about a minute, and fails at the restart if `TopologySync` waits for absent nodes |
