@@ -101,9 +101,9 @@ The judgements come from reading the changes; the review did not plant bugs to c
 | `Group.onceFounded` declares four timers | As strict. It bounds only the search for a starting state, and the bound is declared. These checks no longer show that a founding needs no timer, which was never promised |
 | `RecoverTest` demands an epoch above a million (7d67669) | An added assertion. It shows that the epoch skips, but no test shows a shard obeying an order that it would have ignored |
 
-## Weaker, and what was done about it
+## Weaker
 
-| Change | What was lost | What was done |
+| Change | What was lost | What would restore it |
 |---|---|---|
 | `DeterminismTest` lets any class that implements `Context` keep a `Context` or a `Disk` (41b3f7e) | Only one class needs this. A machine that also implemented `Context` could keep either unnoticed | Exempt `ReplicaProcess.Readdressed` alone |
 | `RecoverTest.theDirectoryAndAShardLoseEveryReplica` uses two `SET`s in place of an `MSET` across both shards (ec06e40) | The old test failed because `recover` can abort an acknowledged transaction on a surviving shard. That is now documented, so the old demand was wrong. But the test of the `UNCERTAIN` list uses a transaction that was never acknowledged | Restored with [B27](bug-27-recover-does-not-list.md): it demands that the surviving half of an acknowledged `MSET` is either kept or listed |
@@ -377,5 +377,5 @@ It agrees with the judgements above, and adds these.
 | Two cases of `AbsencesTest` demand that a restart does not end without nodes 3 and 4 | They used to demand that both are awaited. They then passed if just one of the two was wrongly absent | Restored. They also demand that neither is `ABSENT` in the chart |
 | The audit's `Change.move` gives up if a replica that it would keep is on no node that it knows as a holder | Its reason is a status from no node, or from one that is out of date. But it also passed over a serving shard that lists a removed node. Nothing counted the moves behind the faults, and nothing did before | It gives up only if the status may be out of date: the shard is `unavailable`, or a node is down. The first alone would not do, since two nodes with an old map can serve a shard while all that know better are silent. `ChangeTest` has these cases, and one fails with the old rule. `PromisesTest` demands a move and a split among the changes: moves follow each other behind some twenty faults, and a split is asked for before every second of those |
 | `conform` always uses the model that thins | That model could tell a *coordinator* `Forgotten` about any part that it no longer held. It used to need a seal from the other shards. So a vote that was forgotten too soon showed only if a fellow asked, and otherwise cost an `-INDOUBT`. The checks without `thins` are as before | Restored as far as the store allows. A vote that was cast for an attempt across shards, and is not a no, may be called forgotten only once its other slots are clear. `ThinningRecordingTest` has that case, which fails with the old model. The rest stays loose, because the store rightly does it: a coordinator names no slots, so a thinning shard cannot tell a vote that it never cast from one that it deleted, and says `Forgotten` of both. With that demanded of every vote, `participant.refines-shard.thinned` failed on correct code in four steps. A vote from before a recording is also exempt, since its slots may have been called clear before it |
-| `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes now send messages that no check sends, and a wrong citation passes. Only `CitationsTest`, `HostTest` and `RestoreTest` guard them | Give the replicas of one whole-system check their shard, with the invariant that a cited place is committed |
+| `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes sent messages that no check sent, and a wrong citation passed. Only `CitationsTest`, `HostTest` and `RestoreTest` guarded them | `CitedPlacesTest` runs the whole store while it reshards and crashes, with replicas that know their shard. Each citation must name a position that is committed, a term that has begun and an origin that the leaders have, and a yes must be logged by the place that it cites. It takes 20 s, and found each of four planted bugs: a position too high, one too low, a wrong term and a wrong origin. It does not demand that a write cites all that it should, and `conform` still takes citations off |
 | `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case had `AbsencesTest`, and no test on real processes | Restored. `OldDeathsTest` has the fixed case on eight real nodes, the fewest in which two can be absent. It takes about a minute, and fails at the restart if `TopologySync` waits for absent nodes |

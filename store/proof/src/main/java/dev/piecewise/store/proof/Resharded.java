@@ -38,6 +38,7 @@ import dev.piecewise.store.table.checks.RealTables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -45,10 +46,9 @@ import java.util.stream.Stream;
  * their nodes: every log, table, participant and directory is created by a host, and retired by it.
  */
 final class Resharded {
-  private static final Sites SITES =
-      Sites.of(4, Cluster.NODES, List.of(Cluster.NODES, List.of(1, 2, 3)));
+  static final Sites SITES = Sites.of(4, Cluster.NODES, List.of(Cluster.NODES, List.of(1, 2, 3)));
   private static final int MOST_SHARDS = 6;
-  private static final Bounds STORM =
+  static final Bounds STORM =
       Bounds.standard().crashes(3).damagedDisks(2).duplicates(100).mishaps(8).inFlight(120);
 
   /** The first split parts two of the workload's keys. A node loses a shard and gets it back. */
@@ -142,7 +142,16 @@ final class Resharded {
     return StorePieces.anyClients(Cluster.COORDINATORS, Tallies.commands(), 2, true);
   }
 
+  /** With these replicas for its logs, and with no search yet. */
+  static Check onLogs(String name, Piece replicas, UnaryOperator<Piece> watch) {
+    return check(name, watch.apply(store(SITES, Sites.CALM, replicas)).and(clients()));
+  }
+
   static Piece store(Sites sites, PlacementSettings.Patience patience) {
+    return store(sites, patience, Bystanders.logs(Replica::new));
+  }
+
+  private static Piece store(Sites sites, PlacementSettings.Patience patience, Piece replicas) {
     Piece coordinators =
         Coordinators.real(Cluster.COORDINATORS, sites.founding().map(), Coordinators.PATIENT);
     Piece all =
@@ -151,7 +160,7 @@ final class Resharded {
             .and(Sites.nobodyWatching())
             .and(Shards.promising(participants(sites), Map.of()))
             .and(tables())
-            .and(logs(sites))
+            .and(logs(sites, replicas))
             .and(
                 StorePieces.promising(coordinators, false)
                     .watchedBy("the service's promises", ServicePromises::new));
@@ -176,8 +185,8 @@ final class Resharded {
     return RealTables.replicas("", List.of(), RealTables.tiny(3));
   }
 
-  private static Piece logs(Sites sites) {
-    Piece piece = Bystanders.logs(Replica::new);
+  private static Piece logs(Sites sites, Piece replicas) {
+    Piece piece = replicas;
     for (Group group : sites.founding().groups()) {
       for (int node : group.members()) {
         piece =
