@@ -379,3 +379,12 @@ It agrees with the judgements above, and adds these.
 | `conform` always uses the model that thins | That model could tell a *coordinator* `Forgotten` about any part that it no longer held. It used to need a seal from the other shards. So a vote that was forgotten too soon showed only if a fellow asked, and otherwise cost an `-INDOUBT`. The checks without `thins` are as before | Restored as far as the store allows. A vote that was cast for an attempt across shards, and is not a no, may be called forgotten only once its other slots are clear. `ThinningRecordingTest` has that case, which fails with the old model. The rest stays loose, because the store rightly does it: a coordinator names no slots, so a thinning shard cannot tell a vote that it never cast from one that it deleted, and says `Forgotten` of both. With that demanded of every vote, `participant.refines-shard.thinned` failed on correct code in four steps. A vote from before a recording is also exempt, since its slots may have been called clear before it |
 | `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes sent messages that no check sent, and a wrong citation passed. Only `CitationsTest`, `HostTest` and `RestoreTest` guarded them | `CitedPlacesTest` runs the whole store while it reshards and crashes, with replicas that know their shard. Each citation must name a position that is committed, a term that has begun and an origin that the leaders have, and a yes must be logged by the place that it cites. It takes 20 s, and found each of four planted bugs: a position too high, one too low, a wrong term and a wrong origin. It does not demand that a write cites all that it should, and `conform` still takes citations off |
 | `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case had `AbsencesTest`, and no test on real processes | Restored. `OldDeathsTest` has the fixed case on eight real nodes, the fewest in which two can be absent. It takes about a minute, and fails at the restart if `TopologySync` waits for absent nodes |
+
+# For B146 to B149, B163, B164 and B169
+
+| Change | Why |
+|---|---|
+| `RecoverTest` sends its own `FORCE` with the term and position that it has just read | The order has those words now. The loop and its deadline are the same |
+| `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
+| `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
+| `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
