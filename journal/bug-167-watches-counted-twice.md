@@ -9,3 +9,6 @@
 **Test.** `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce`.
 
 **Cost.** The socket keeps a set of the watched keys.
+
+**Review.** An independent test broke the first fix, which also counted the keys of a refused `WATCH`. Short keys filled the set, the long ones of the next went uncounted, and 1,840 idle clients ran a node out of heap.
+A refused `WATCH` now counts for nothing (`FrontDoorTest.aRefusedWatchDoesNotHideTheKeysOfTheNext`).

@@ -321,11 +321,13 @@ public record Survey(
             Health.UNAVAILABLE,
             diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
       }
-      boolean allRestarted = counting == 0 && !conditions.containsValue(ReplicaCondition.DOWN);
-      List<Integer> guests = allRestarted ? silentGuestsOf(group) : List.of();
+      boolean mostRestarted =
+          2 * conditions.values().stream().filter(it -> it.countsTowardsQuorum()).count() <= voters
+              && !conditions.containsValue(ReplicaCondition.DOWN);
+      List<Integer> guests = mostRestarted ? silentGuestsOf(group) : List.of();
       List<Integer> awaited =
           Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
-      boolean needsAll = !guests.isEmpty() || (allRestarted && voters == 1);
+      boolean needsAll = !guests.isEmpty() || (mostRestarted && voters == 1);
       return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
     }
     boolean whole =

@@ -140,15 +140,19 @@ final class Election {
   }
 
   /**
-   * Members that have all restarted have nobody to remember for them. On old disks they may have
-   * missed a move that the topology does not yet show to have ended, so every node of that move
-   * must agree. They must do so in the vote too, since a support may answer a poll from before the
-   * crash.
+   * Restarted members may be on old disks, and have missed a move that the topology does not yet
+   * show to have ended. So if the others are no quorum, every node of that move must agree. They
+   * must do so in the vote too, since a support may answer a poll from before the crash.
    */
   private boolean mayHaveBeenOutgrown() {
-    return voters().stream().allMatch(Witness::isSuspect)
+    return !log.members().isQuorum(this::isTrustedAndInFavour, this::isTrustedAndInFavour)
         && !self.isForced()
-        && !(self.isListed() && inFavour.keySet().containsAll(self.hosts()));
+        && !(self.isListed()
+            && voters().stream().allMatch(it -> inFavour.keySet().containsAll(it.hosts())));
+  }
+
+  private boolean isTrustedAndInFavour(int node) {
+    return inFavour.containsKey(node) && !inFavour.get(node).isSuspect();
   }
 
   private boolean hasSoleMember() {
@@ -156,10 +160,9 @@ final class Election {
   }
 
   private List<Integer> polled() {
-    List<Integer> members = log.members().everyone();
-    return members.contains(self.node()) && !self.witness().isSuspect()
-        ? members
-        : Stream.concat(members.stream(), self.hosts().stream()).distinct().toList();
+    return Stream.concat(log.members().everyone().stream(), self.hosts().stream())
+        .distinct()
+        .toList();
   }
 
   /** The sender may be wrong about this log: entries were lost on the way, or the disk since. */
@@ -247,11 +250,7 @@ final class Election {
       context.mark("too many logs lost");
       return false;
     }
-    boolean isQuorum =
-        log.members()
-            .isQuorum(
-                inFavour::containsKey,
-                node -> inFavour.containsKey(node) && !inFavour.get(node).isSuspect());
+    boolean isQuorum = log.members().isQuorum(inFavour::containsKey, this::isTrustedAndInFavour);
     if (isQuorum && mayHaveBeenOutgrown()) {
       context.mark("restarted members wait for their guests");
       return false;

@@ -37,7 +37,7 @@ final class Follower {
   }
 
   void onAppend(Raft.Append append, Context context) {
-    fork = log.history().forkFrom(append.history());
+    findFork(append.history());
     if (!mayMerelyLag(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
       refuse(Math.max(append.previous().index(), append.commit()), context);
       return;
@@ -68,7 +68,7 @@ final class Follower {
    * the two copies of a committed entry.
    */
   void onInstall(Mark base, History history, Context context) {
-    fork = log.history().forkFrom(history);
+    findFork(history);
     boolean replacesAll =
         base.index() > log.lastIndex() && base.position() > log.positionAt(log.lastIndex());
     if (!replacesAll && self.hasCommittedFrom(fork, context.disk())) {
@@ -77,7 +77,8 @@ final class Follower {
     }
     if (!holds(base.point()) && client.hasSaved(base.position())) {
       log.restartFrom(base, context.disk());
-      fork = log.history().forkFrom(history);
+      verified = Math.max(verified, base.index());
+      findFork(history);
       context.mark("snapshot installed");
     }
     if (holds(base.point())) {
@@ -87,6 +88,11 @@ final class Follower {
       client.fetch(leader, base.position(), context);
     }
     acknowledge(context);
+  }
+
+  /** A leader may have forgotten every origin of its own snapshot. */
+  private void findFork(History leaders) {
+    fork = Math.max(log.history().forkFrom(leaders), verified + 1);
   }
 
   /** Such a log may lack the one origin that a leader names to a replica which once held it. */

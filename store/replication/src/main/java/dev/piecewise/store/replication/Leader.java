@@ -48,7 +48,7 @@ final class Leader {
     peers.track(List.of(), context);
     voters.stream()
         .filter(voter -> peers.at(voter.node()) != null)
-        .forEach(voter -> peers.at(voter.node()).meet(voter, context.disk()));
+        .forEach(voter -> peers.at(voter.node()).meetVoter(voter, context.disk()));
     var present = new ArrayList<>(voters);
     present.add(self.witness());
     Mark opening = nextMark(log.members()).registering(present);

@@ -33,6 +33,9 @@ final class Peer {
   /** Whether that incarnation has said that it holds another history. */
   private boolean foreign;
 
+  /** Whether that incarnation took part in this leader's election. */
+  private boolean voted;
+
   /** Whether it has been told since its last answer to give that history up. */
   private boolean disowned;
 
@@ -90,6 +93,19 @@ final class Peer {
         && (foreign || !(holdsItsFloor && witness.floor().isReachedByMembersOf(log)));
   }
 
+  /** Whether it may have forgotten a move, and that move's other nodes were not asked about it. */
+  boolean awaitsGuests() {
+    return witness != null
+        && !voted
+        && !isTrusted()
+        && !witness.hosts().stream().allMatch(log.members()::includes);
+  }
+
+  void meetVoter(Witness voter, Disk disk) {
+    meet(voter, disk);
+    voted = true;
+  }
+
   boolean isForeign() {
     return foreign;
   }
@@ -145,6 +161,7 @@ final class Peer {
     pipeline.onRestart();
     roundAnswered = 0;
     foreign = false;
+    voted = false;
     cleared = null;
   }
 

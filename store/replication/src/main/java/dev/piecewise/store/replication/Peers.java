@@ -66,7 +66,10 @@ final class Peers {
     }
     return node == self.node()
         ? self.isUnlisted() || self.isFenced() || !self.floor().isReachedByMembersOf(log)
-        : at(node).isUnlisted() || at(node).isFenced() || at(node).objects();
+        : at(node).isUnlisted()
+            || at(node).isFenced()
+            || at(node).objects()
+            || at(node).awaitsGuests();
   }
 
   /** If most are, a later leader may have committed on the logs that they lost. */

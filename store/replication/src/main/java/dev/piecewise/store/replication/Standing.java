@@ -76,7 +76,15 @@ final class Standing {
     Floor floor = floor();
     Optional<Origin> origin = isOutgrown() ? Optional.empty() : log.committedHistory().last();
     return new Witness(
-        node, incarnation, epoch, isListed(), log.isRefilling(), floor, log.place(), origin);
+        node,
+        incarnation,
+        epoch,
+        isListed(),
+        log.isRefilling(),
+        floor,
+        log.place(),
+        origin,
+        epoch == Registration.NO_EPOCH ? hosts() : List.of());
   }
 
   /** Once it has been cleared, its log holds all that its client held. */

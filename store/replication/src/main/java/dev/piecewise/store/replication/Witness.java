@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param refilling whether it began with no log or on a copy of one, and has not been cleared since
  * @param place names its disk and its address, which a copy or a replacement does not keep
  * @param origin the last that its log shows to be committed. It votes in vain for another history
+ * @param hosts for a suspect, the nodes that its topology lists. Any of them may know better
  */
 public record Witness(
     int node,
@@ -23,7 +25,8 @@ public record Witness(
     boolean refilling,
     Floor floor,
     long place,
-    Optional<Origin> origin) {
+    Optional<Origin> origin,
+    List<Integer> hosts) {
   boolean isSuspect() {
     return epoch == Registration.NO_EPOCH;
   }
@@ -31,7 +34,8 @@ public record Witness(
   /** The same replica, as if it had lost its disk. */
   Witness asBlank() {
     var bare = new Floor(floor.membersEpoch(), 0, Log.NO_STAMP);
-    return new Witness(node, incarnation, epoch, listed, true, bare, place, Optional.empty());
+    return new Witness(
+        node, incarnation, epoch, listed, true, bare, place, Optional.empty(), hosts);
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three real replicas, driven by hand through elections. */
 class GuestElectionTest {
@@ -76,6 +78,36 @@ class GuestElectionTest {
     newcomer.hears = Integer.MAX_VALUE;
     holdElections(nodes);
     assertThat(nodes).filteredOn(it -> it.replica.status().elected()).containsExactly(newcomer);
+  }
+
+  /** The move may have ended without the first member, which has not even heard of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAMemberThatKeptRunningMakeAQuorumWithThem(boolean stillLeads) {
+    List<Node> members = foundOnTwo();
+    Node awake = members.getFirst();
+    Node restarted = members.getLast();
+    nodes.getLast().hears = 0;
+    awake.take(new Log.Listed(0, List.of(0, 1)));
+    if (!stillLeads) {
+      restarted.hears = 0;
+      beat(10);
+      restarted.hears = Integer.MAX_VALUE;
+    }
+
+    restarted.boot();
+    restarted.take(new Log.Listed(0, ALL));
+    for (int round = 0; round < 10; round++) {
+      beat(1);
+      members.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+    }
+    assertThat(restarted.replica.status().trusted()).isFalse();
+
+    nodes.getLast().hears = Integer.MAX_VALUE;
+    awake.take(new Log.Listed(0, ALL));
+    holdElections(nodes);
+    beat(3);
+    assertThat(restarted.replica.status().trusted()).isTrue();
   }
 
   @Test

@@ -64,6 +64,22 @@ class RestoredDisksTest {
     return tuesday;
   }
 
+  @Test
+  void anEmptyDiskIsRefilledFromASnapshotWhoseOriginsTheLeaderHasForgotten() {
+    write(MONDAY, 64);
+    assertThat(group.node(0).status().forgotten()).isPositive();
+    for (int restart = 0; restart < 66; restart++) {
+      group.restartAll();
+    }
+
+    group.node(2).bootEmpty();
+    group.run();
+    group.node(2).finishCopyAt(64);
+    group.run();
+
+    assertThat(group.node(2).status().trusted()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void aDiskOfTheAbandonedHistoryIsRefilledBesideALeader(int restartsOnTuesday) {

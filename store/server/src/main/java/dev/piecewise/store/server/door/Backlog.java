@@ -105,7 +105,7 @@ final class Backlog {
     refusals -= entry.refusalsAfter;
     if (reply.equals(Reply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
-    } else if (entry.request instanceof Call.Watch(List<Bytes> keys)) {
+    } else if (entry.request instanceof Call.Watch(List<Bytes> keys) && !isRefusal(reply)) {
       for (Bytes key : keys) {
         if (watched.size() < Limits.TRANSACTION_KEYS && watched.add(key)) {
           keptBytes += RequestReader.weight(List.of(key));
@@ -119,8 +119,12 @@ final class Backlog {
   }
 
   private static boolean releases(Call.Control control, Reply reply) {
-    boolean misplaced = reply instanceof Reply.Problem(String text) && text.startsWith("ERR");
-    return control != Call.Control.MULTI && !misplaced;
+    return control != Call.Control.MULTI && !isRefusal(reply);
+  }
+
+  /** After such a reply the connection keeps just what it kept before. */
+  private static boolean isRefusal(Reply reply) {
+    return reply instanceof Reply.Problem(String text) && text.startsWith("ERR");
   }
 
   boolean isEmpty() {

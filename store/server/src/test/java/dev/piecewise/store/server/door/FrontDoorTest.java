@@ -73,6 +73,17 @@ class FrontDoorTest {
   }
 
   @Test
+  void aRefusedWatchDoesNotHideTheKeysOfTheNext() throws Exception {
+    String large = keys(999).replace(" ", " " + "k".repeat(1_000));
+    client.send("WATCH a\r\nWATCH" + keys(1_000) + "\r\n").lines(2);
+    for (String key : large.trim().split(" ", -1)) {
+      client.send("WATCH " + key + "\r\n").lines(1);
+    }
+
+    assertThat(doorstep.connect().info("mem_clients_normal")).isGreaterThan(900_000);
+  }
+
+  @Test
   void aTransactionMayHaveTheMostOperationsOfTheLongestKind() throws IOException {
     String head =
         bulk("TXN")
