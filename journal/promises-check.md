@@ -278,3 +278,59 @@ The check had left out a step of the manual, which is to mark removed nodes in t
 - **P1 to P4, P6 to P8, P36 and P54** are broken, in the wide form that the list gives them, by the seven known issues above. The scripts of the other known issues were not run.
 
 **Not exercised:** P51, P56, P57, and P66 to P77. For most promises from P41 on, only some parts were tried. Nothing aims at the exact moment of [bug 18](bug-18-writes-during-recover.md), and the new faults do not meet overload or wrong clocks.
+
+## The frozen list again, with faults behind the newer bugs
+
+An independent review held 0192293f to the same 77 promises, with the same clients and an unchanged judge. Each node was its own process, on six cores of a busy machine, mostly with two runs at a time.
+**The recorded runs, of 4.3 million requests, found no new bug. Nine known issues still break promises, and P65 is unmet.** Every fault of the earlier check that was run reached its precondition, and healed as the check expects.
+
+The eight new faults of the last section were written afresh, as part of a set of 23:
+
+- **Ten lose data for real, or try to, and then run `recover`.** Two nodes are lost while the third replica lags for 4 s, or for 50 s. In other forms the lost nodes wake, the command is killed three times among restarts, a split is under way,
+  or the survivor is in the middle of a copy. In the rest, two folders, two tables, every log, or all three nodes of a splitting shard are lost. The judged clients begin at the loss, or after `recover` in the three forms that may cost a shard everything.
+  A second client makes the earlier load. Its writes may be lost only in slots that `recover` names, and each of its transfers that is half applied must be listed, or fall under what `recover` says that it cannot know.
+- **One puts back snapshots of running nodes**, and is judged in the same way.
+- **Twelve are judged on their whole history.** One node is lost and all others restart. A backup is restored, by copies or in place, and a folder of the abandoned day turns up. Every topology is damaged, on three nodes or on four.
+  All nodes are killed after two moves that the directory has not recorded. The others are a pause of four times the retention time, a hung disk that is replaced, splits among elections and deaths, two leaders that lose each other,
+  a spare that cannot be reached, and a crowd that abandons large and wide reads.
+
+Every run was at 0192293f.
+
+| Run | Seed | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|---|
+| Default acts | 71551 | 1,053,259 | 195,576 | Held, with 54 promises exercised |
+| Default acts, without the verbs | 90417 | 1,053,897 | 174,437 | Held |
+| All twelve faults of disks | 71551 | 452,173 | 55,766 | Held |
+| Ten power cuts of all nodes | 71551 | 8,073 transfers | 6,873 | Held |
+| The same, with syncs that do nothing | 71551 | | 482 | Broken at the first cut, as it must be. The cluster did not heal |
+| Former replicas on old disks, with no load | | | | Held |
+| `recover`: plain, with nodes that wake, interrupted, in a split, and with two folders lost | 71551 | 125,522 | 14,834 | **Four of the five reported P54**, by a mistake of the check (see below). All else held |
+| Those four again after the correction, both faults of topologies, and the spare | 71551 | 226,847 | 28,911 | Held |
+| `recover`: two tables, a copy, no survivor, every log, and one node lost | 71551 | 86,101 | 11,927 | Held. With two tables lost, no write was |
+| Both restores, the snapshots, the moves, the pause, the hung disk, the splits, the leaders and the crowd | 71551 | 339,604 | 45,310 | Held |
+| With 1,500 more requests a second: `recover` plain, in a split, interrupted and with one node lost, and a restore in place | 90417 | 502,928 | 179,591 | Held |
+| With the same load: the moves, the splits, two tables, four topologies, and no survivor | 90417 | 483,529 | 159,144 | Held |
+| `recover` after a lag of 50 s | 90417 | 22,251 | 2,962 | Held. It listed 6,402 transactions as `UNCERTAIN`, and 2 as `GUESSED` |
+| The ten cases of `known-issues/run` | | | | **Nine showed their bugs.** B126 did not, and the node served again after 7 s |
+| B126 once more | | | | It did not show. The node served again after 3 s |
+| Single trials of P51, P56, P57, P65 to P71 and P73 to P77 | | | | **P65 was unmet. P70 and P77 were reported**, by mistakes of the check |
+| The trials of P51, P65 and the checker again, with `bench` and three errors under `--json` (P59) | | | | **P65 was unmet. P67 was reported**, by a mistake of the check |
+| `bench` again | | | | Held |
+
+**The mistakes of the check.** An entry of `recover` names one slot for each part, and for the part that holds the id that is the id's own slot. The check had looked for the slots of both keys, and so missed about 75 entries in each run.
+It now looks for the id's slot, with no slot that the transfer lacks. The three transfers that were looked up by hand were all listed. The trial of P70 compared the bytes of memory that one and four threads use, though both had found the same 288 states.
+The trial of P67 gave `bench` a heap smaller than the launcher's, so the JVM did not start. The trial of P77 gave `view` the trace of a driven library, which it refuses with a clear sentence; the documents do not mention that limit.
+
+**Broken promises.** Each is a known issue, and each was shown again by its own script.
+
+- **P1, P3, P7 and P8** are broken by B19 and B26, in which old disks served an old value and confirmed a write that the cluster never got. B135 breaks P3 and P7 with an old value.
+- **P21 and P23** are broken by B7, in which a resend with a new deadline was applied twice.
+- **P34** is broken by B16 and B73, each of which left shards unavailable. The script of B16 does not try the loss of writes that the known issues describe.
+- **P38** is broken by B70, in which a split did not end while elections recurred, and **P40** by B48, in which a busy shard was not repaired.
+- **P70** is broken by B28, in which the order of a set decided a verdict.
+- **P65 is unmet.** Its seven commands, `backup`, `restore`, `up --secure` and the `http` address do not exist. They were planned, and will not be built.
+
+B126, which bears on P49, did not show in two runs. That does not prove it fixed, since its script depends on the speed of the machine.
+
+**Not exercised:** P72, `test` in P66, and the tutorial in P77. P51, P56, P57 and the rest of P66 to P77 had only one or two trials each, and P67 and P68 only on a sound store. P12 is shown to mean synced, but not strictly synced twice.
+The new faults were not tried on a commit that has their bugs, so it is not known how often they would draw them out. They do not meet wrong clocks, and nothing aims at the exact moments of B18, B140 and B141.
