@@ -51,8 +51,7 @@ final class Place {
    */
   static void requireUnmixed(Path folder) throws IOException {
     List<Path> markers = markersIn(folder);
-    int originals = originalsAmong(markers);
-    if (originals > 0 && originals < markers.size()) {
+    if (markers.size() > 1 && originalsAmong(markers) < markers.size()) {
       throw new StartRefused(
           "A backup has been copied over the files in "
               + folder

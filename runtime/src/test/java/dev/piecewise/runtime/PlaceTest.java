@@ -52,6 +52,16 @@ class PlaceTest {
         .hasMessageContaining("copied over");
   }
 
+  @Test
+  void soAreTwoBackupsInOneFolder(@TempDir Path restored) throws IOException {
+    for (int day = 0; day < 2; day++) {
+      Place.of(folder);
+      copy(folder, restored);
+    }
+
+    assertThatThrownBy(() -> Place.requireUnmixed(restored)).isInstanceOf(StartRefused.class);
+  }
+
   private static void copy(Path from, Path to) throws IOException {
     try (var files = Files.list(from)) {
       for (Path file : files.toList()) {
