@@ -58,6 +58,12 @@ class VerbsTest {
     }
   }
 
+  /** This is what the JVM makes of "café" under {@code LC_ALL=C}. */
+  @Test
+  void locateRefusesAKeyThatTheLocaleHasGarbled() {
+    Verb.run("locate", "caf\uFFFD\uFFFD", "--connect", "127.0.0.1:1").isRefused("LC_ALL");
+  }
+
   @Test
   void statusFollowsFaultsAndLeadersReturnToAnEvenSpread() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 6)) {

@@ -27,6 +27,9 @@ import java.util.TreeSet;
  *
  * <p>Reads of one key have a limit of their own, and count against no other. They hold no keys, and
  * one that waits for a hot key says nothing about the load.
+ *
+ * <p>So have the {@link Sweeps}, which may wait at a healthy shard for as long as an attempt is in
+ * doubt there. Their limit is fixed, and they keep their permits, which bound the keys they gather.
  */
 final class AdmissionControl {
   /** One resend in so many transactions makes it worth looking every id up first. */
@@ -47,6 +50,7 @@ final class AdmissionControl {
   private final ShedClients shed;
   private final AdmissionQueue cluster;
   private final AdmissionQueue reads;
+  private final AdmissionQueue sweeps;
   private final Map<Integer, AdmissionQueue> byShard = new HashMap<>();
 
   /** The shards that have a queue, or had one at the last tick. */
@@ -73,17 +77,23 @@ final class AdmissionControl {
     limits = settings.admission();
     target = new LatencyTarget(limits.slackMillis());
     shed = new ShedClients(limits.shedding().calmTicks());
-    int least = limits.leastRequests();
-    cluster =
-        new AdmissionQueue(
-            AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
-    reads =
-        new AdmissionQueue(
-            AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
+    cluster = newFirstQueue(settings);
+    reads = newFirstQueue(settings);
+    sweeps = newFirstQueue(settings);
+  }
+
+  private static AdmissionQueue newFirstQueue(Settings settings) {
+    int least = settings.admission().leastRequests();
+    return new AdmissionQueue(
+        AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
   }
 
   boolean needsTicks() {
-    return !cluster.isEmpty() || !reads.isEmpty() || !shed.isEmpty() || !congested.isEmpty();
+    return !cluster.isEmpty()
+        || !reads.isEmpty()
+        || !sweeps.isEmpty()
+        || !shed.isEmpty()
+        || !congested.isEmpty();
   }
 
   boolean isAtRest() {
@@ -92,6 +102,7 @@ final class AdmissionControl {
         && openBytes == 0
         && cluster.limit.isIdle()
         && reads.limit.isIdle()
+        && sweeps.limit.isIdle()
         && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
   }
 
@@ -138,6 +149,7 @@ final class AdmissionControl {
     }
     // Reads are light and few at a time. Heavy writes that went first would take all the memory.
     OpenRequest open = nextFrom(reads, context);
+    open = open != null ? open : nextFrom(sweeps, context);
     return open != null ? open : nextFrom(cluster, context);
   }
 
@@ -237,6 +249,7 @@ final class AdmissionControl {
     shed.tick();
     tick(cluster, "refused: overload", context);
     tick(reads, "refused: overload", context);
+    tick(sweeps, "refused: overload", context);
     congested.removeIf(shard -> queueOf(shard).isEmpty());
     for (int shard : congested) {
       tick(queueOf(shard), "refused: slow shard", context);
@@ -255,7 +268,10 @@ final class AdmissionControl {
   }
 
   private AdmissionQueue firstQueueOf(OpenRequest open) {
-    return limits.adapts() && open.isReadOfOneKey() ? reads : cluster;
+    if (!limits.adapts()) {
+      return cluster;
+    }
+    return open.isReadOfOneKey() ? reads : open.isSweep() ? sweeps : cluster;
   }
 
   /** A shard that is down has room, since its requests are about to be refused. */

@@ -44,6 +44,13 @@ final class OpenRequest {
         && !Meaning.mayWrite(ops.getFirst());
   }
 
+  boolean isSweep() {
+    return switch (request.command()) {
+      case Command.Scan _, Command.CountKeys _, Command.Flush _ -> true;
+      case Command.Run _, Command.RunOnce _, Command.Status _ -> false;
+    };
+  }
+
   List<Op> ops() {
     return switch (request.command()) {
       case Command.Run run -> run.ops();

@@ -2,7 +2,6 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Cursors;
@@ -49,6 +48,7 @@ final class Sweeps {
       cursor = page.next();
       limit = Math.min(2 * limit, pageKeys);
       pages++;
+      leaveSurplus();
       if (cursor == Cursors.END) {
         return Optional.of(new Answer.Keys(0, List.copyOf(keys)));
       }
@@ -56,11 +56,26 @@ final class Sweeps {
           ? Optional.empty()
           : Optional.of(new Answer.Keys(cursor, List.copyOf(keys)));
     }
+
+    /**
+     * Leaves to the next call what a page had beyond the wanted keys, since their number bounds the
+     * caller's work. It cannot stop among the keys of one cursor.
+     */
+    private void leaveSurplus() {
+      for (int kept = wanted; kept < keys.size(); kept++) {
+        long next = Cursors.of(keys.get(kept));
+        if (next != Cursors.of(keys.get(kept - 1))) {
+          cursor = next;
+          keys.subList(kept, keys.size()).clear();
+          return;
+        }
+      }
+    }
   }
 
   /**
-   * Adds up the shards' counts. Splits only ever add boundaries, so the slot after one shard's
-   * count is always the first of another's, and no slot is counted twice.
+   * Adds up the shards' counts. Splits only add boundaries, so the slot after one shard's count is
+   * the first of another's, unless a forced recovery has undone a split in between.
    */
   static final class Count implements Errand {
     private int slot;
@@ -74,7 +89,10 @@ final class Sweeps {
     @Override
     public Optional<Answer> learn(Shard.Reply reply) {
       var counted = (Shard.Counted) reply;
-      Require.ofSender(counted.slots().first() == slot, "shards are never joined");
+      if (counted.slots().first() != slot) {
+        // Some slots would be counted twice.
+        return Optional.of(new Answer.TryAgain());
+      }
       keys += counted.keys();
       slot = counted.slots().last() + 1;
       return slot < Slots.COUNT ? Optional.empty() : Optional.of(new Answer.Size(keys));

@@ -7,8 +7,10 @@ import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Outcome;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
@@ -16,9 +18,11 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -297,6 +301,63 @@ class CoordinatorTest {
   }
 
   @Test
+  void aScanGivesNoMoreKeysThanWereWantedThoughItsPagesHaveGrown() {
+    List<Bytes> keys =
+        IntStream.range(0, 20)
+            .mapToObj(number -> Bytes.of("{a}" + number))
+            .sorted(Comparator.comparingLong(Cursors::of))
+            .toList();
+    rig.ask(new Command.Scan(0, 10));
+    answerScan(List.of(), Cursors.startOf(8192));
+    answerScan(keys, Cursors.END);
+    assertThat(rig.answers)
+        .containsExactly(new Answer.Keys(Cursors.of(keys.get(10)), keys.subList(0, 10)));
+  }
+
+  @Test
+  void aScanDoesNotStopAmongTheKeysOfOneCursor() {
+    List<Bytes> twins = List.of(Bytes.of("{t}14995"), Bytes.of("{t}52733"));
+    long cursor = Cursors.of(twins.getFirst());
+    rig.ask(new Command.Scan(cursor, 1));
+    answerScan(twins, cursor + 1);
+    assertThat(rig.answers).containsExactly(new Answer.Keys(cursor + 1, twins));
+  }
+
+  @Test
+  void sweepsThatWaitAtALiveShardKeepOutNoOtherWork() {
+    for (int each = 0; each < 40; each++) {
+      rig.ask(new Command.Scan(0, 10));
+      rig.ask(new Command.CountKeys());
+      rig.ask(new Command.Flush());
+    }
+    for (int tick = 0; tick < 100; tick++) {
+      rig.pass(10);
+      rig.tell(new Shard.Leader(0, 0, 0));
+    }
+    rig.ask(new Command.Run(List.of(new Op.Add(ON_SECOND, 1))));
+    rig.ask(new Command.Run(List.of(new Op.Get(ON_SECOND))));
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
+    assertThat(rig.sent(Shard.Read.class)).hasSize(1);
+
+    rig.pass(20_000);
+    assertThat(rig.answers).hasSize(122);
+    assertThat(rig.held.get(Coordinator.REQUEST_MEMORY)).isZero();
+  }
+
+  @Test
+  void aCountDuringWhichARecoveryUndoesASplitIsRefused() {
+    ShardMap topology = rig.coordinator.map();
+    var child = new ShardMap.Owner(2, List.of(6, 7, 8), 1);
+    rig.tell(new Shard.Rerouted(new ShardMap.Range(4096, 8191, child, 1)));
+    rig.ask(new Command.CountKeys());
+    answerCount(new Span(0, 4095));
+    rig.tell(topology);
+    assertThat(rig.nodesSent(Shard.Count.class)).containsExactly(0, 6, 0);
+    answerCount(new Span(0, 8191));
+    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  @Test
   void fingerprintsTellWhereAKeyEndsAndItsValueBegins() {
     assertThat(Fingerprint.of(List.of(new Op.Set(Bytes.of("ab"), Bytes.of("c")))))
         .isNotEqualTo(Fingerprint.of(List.of(new Op.Set(Bytes.of("b"), Bytes.of("ca")))))
@@ -402,6 +463,14 @@ class CoordinatorTest {
     rig.stepClock(-5);
     refuseClaim();
     assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+  }
+
+  private void answerScan(List<Bytes> keys, long next) {
+    rig.tell(new Shard.Keys(rig.sent(Shard.Scan.class).getLast().attempt(), keys, next));
+  }
+
+  private void answerCount(Span slots) {
+    rig.tell(new Shard.Counted(rig.sent(Shard.Count.class).getLast().attempt(), slots, 1));
   }
 
   private void refuseClaim() {

@@ -390,7 +390,7 @@ final class Reign {
   }
 
   private void survey(Shard.Request request, Ref<Shard.Reply> client, int slot, Context context) {
-    if (accepts(client, slot, surveys.hasRoom() && desk.admission.hasRoomForNewWork(), context)) {
+    if (accepts(client, slot, desk.admission.hasRoomForNewWork(), context)) {
       surveys.add(request);
     }
   }

@@ -50,13 +50,14 @@ final class Surveys {
     this.pageRows = pageRows;
   }
 
-  boolean hasRoom() {
-    return waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE;
-  }
-
-  /** Takes a scan or a count. */
+  /**
+   * Takes a scan or a count. One that finds no room is dropped, and its client asks again. To say
+   * {@link Shard.Overloaded} would stop the client's other work here, for as long as an attempt is
+   * in doubt.
+   */
   void add(Shard.Request request) {
-    if (waiting.stream().noneMatch(earlier -> earlier.request.equals(request))) {
+    boolean room = waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE;
+    if (room && waiting.stream().noneMatch(earlier -> earlier.request.equals(request))) {
       waiting.add(new Waiting(request, new ArrayDeque<>(decisions.undecided())));
     }
   }

@@ -128,6 +128,24 @@ class ParticipantTest {
   }
 
   @Test
+  void scansThatWaitForAnUndecidedAttemptDoNotMakeTheShardTurnAwayOtherWork() {
+    SimulatedStore store = store(2);
+    store.run(new Op.Add(KEY, 1));
+    store.tables.getLast().pauseMicros = 3_000_000;
+    store.transact(
+        List.of(Part.of(new Op.Add(KEY, 1)), Part.of(new Op.Add(KEY_ELSEWHERE, 1))), _ -> {});
+    for (int scans = 0; scans < 200; scans++) {
+      store.simulation.runFor(Duration.ofMillis(10));
+      store.beginScan(0, 10);
+    }
+    assertThat(store.otherReplies).isEmpty();
+
+    store.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(store.otherReplies).as("the queue is bounded").hasSize(64);
+    assertThat(store.scan(0, 10).keys()).containsExactly(KEY);
+  }
+
+  @Test
   void concurrentAddsCannotOverflowTogether() {
     for (long start : List.of(Long.MAX_VALUE - 1, Long.MIN_VALUE + 1)) {
       SimulatedStore store = store(2);

@@ -130,7 +130,8 @@ public final class Shard {
 
   /**
    * Every key that was there throughout the scan, with a cursor from the one asked up to but not
-   * including {@code next}, and no key that was absent throughout. It may be none.
+   * including {@code next}, and no key that was absent throughout. It may be none. They are in the
+   * order of their cursors.
    *
    * @param next where to go on, perhaps in another shard; {@link Cursors#END} after the last slot
    */
