@@ -127,6 +127,10 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B167 | [Clients that watched the same keys again were closed for memory that they did not hold](bug-167-watches-counted-twice.md) | Fixed |
 | B168 | [A `TXN` of 16,384 `ADDMIN`s was refused](bug-168-longest-transaction.md) | Fixed |
 | B170 | [A second load in the same folder made the first found a replica that lacked keys](bug-170-two-loads-in-one-folder.md) | Fixed |
+| B171 | [While one shard was down, scans of a healthy shard stopped all writes through their node](bug-171-scans-stop-a-node.md) | Fixed |
+| B172 | [A `SCAN` with a long pattern got past its cap](bug-172-scan-passes-its-cap.md) | Fixed |
+| B173 | [`locate` gave the wrong slot for a key that the locale could not decode](bug-173-locate-in-another-locale.md) | Fixed |
+| B174 | [A `DBSIZE` during which `recover` undid a split broke an assertion of the coordinator](bug-174-count-across-a-recovery.md) | Fixed |
 | B175 | [A node that joined kept its contact's `--allow-flush` for good](bug-175-inherited-leave-to-flush.md) | Fixed |
 | B176 | [Three wrong reports of the verbs](bug-176-wrong-reports-of-verbs.md) | Fixed |
 | B177 | [No verb worked once a node had taken a dead node's address](bug-177-two-nodes-at-one-address.md) | Fixed |
