@@ -18,3 +18,5 @@ If such a node is dead for good, the cure is `recover --lost`.
 
 **Review.** An independent test broke the first fix, which asked the other nodes only if *all* members had restarted. One member was cut off during the move and kept running, and made a quorum with the two old disks, as a voter or as a leader that woke.
 A confirmed write was lost for good. Both cases of `norDoesAMemberThatKeptRunningMakeAQuorumWithThem` fail on that fix.
+It broke that fix by a second route too, in which the candidate's own topology was from before the move. That is why the voters name the nodes. A test of the second fix then found that two newcomers with equally long logs
+each waited for the other's vote, after a plain power cut. Guests are now ranked by their ids (`ofTwoGuestsWithTheLongestLogOneGivesWay`, which failed before).

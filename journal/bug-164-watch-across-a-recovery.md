@@ -17,3 +17,7 @@ A split that is made again gives its child a new name too, since an earlier chil
 **Tests.** `ReconciliationTest.aWatchFromBeforeALossSeesTheWriteThatTakesItsVersion` fails without the mask, and `aWatchFromAfterALossOutlivesTheLogsMemoryOfItAndASplit` without the stored name.
 
 **Cost.** After `recover`, every earlier watch on a restarted shard gets null or `-TRYAGAIN`, even if its key lost nothing. The table has one more row. The shard's model has no mask, so `conform` is inconclusive about a shard that has been restarted by force, and about its children.
+
+**Review.** An independent test broke the first fix with a shard whose disks had all gone back in place. It served by itself, so `recover` named its loss but did not restart it, and its mask stayed. `recover` now has such a shard log a new name
+before it goes on (`aLossThatAnOperatorNamesEndsWatchesForGood`, and the end of `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord`). Until `recover` is run, or if no other shard cites the lost write, nothing shows that loss:
+see [B23](bug-23-copies-of-running-nodes.md).

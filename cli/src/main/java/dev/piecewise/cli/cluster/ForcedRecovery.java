@@ -5,6 +5,7 @@ import dev.piecewise.cli.Exit;
 import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.participant.Stored;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
@@ -72,6 +73,7 @@ final class ForcedRecovery {
   private final Instant deadline;
   private final Listener listener;
   private final Losses losses;
+  private final long name = System.currentTimeMillis() << CLOCK_SHIFT;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
@@ -373,13 +375,26 @@ final class ForcedRecovery {
     } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
       List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
       List<SurvivingReplicas> all = survivorsIn(newest);
-      if (due.isEmpty() || losses.areListed(all)) {
+      if (!due.isEmpty() && !haveNotedTheirLoss(all)) {
+        return;
+      } else if (due.isEmpty() || losses.areListed(all)) {
         due.forEach(this::force);
       } else {
         // This may take long, so the shards are looked at again before any is forced.
         losses.list(all);
       }
     }
+  }
+
+  /** A shard that has lost writes and still serves is not forced, but must end its old watches. */
+  private boolean haveNotedTheirLoss(List<SurvivingReplicas> all) {
+    return all.stream()
+        .filter(SurvivingReplicas::missed)
+        .flatMap(shard -> shard.logs().stream().filter(ReplicaLog::leading))
+        .map(log -> call(log.node(), List.of("LOSS", log.group(), name), Stored.LastLoss.class))
+        .filter(noted -> noted.name() != name)
+        .toList()
+        .isEmpty();
   }
 
   private boolean isDue(SurvivingReplicas survivors) {

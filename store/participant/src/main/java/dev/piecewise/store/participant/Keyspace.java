@@ -15,7 +15,7 @@ final class Keyspace {
   private final Workspace workspace;
   private final Outbox outbox;
   private Judge judge;
-  private VersionMask mask = VersionMask.NONE;
+  private Stored.LastLoss lastLoss = new Stored.LastLoss(0, 0);
   private long keys;
 
   /** Null unless a split is counting the keys that it copies. */
@@ -37,14 +37,20 @@ final class Keyspace {
   }
 
   void recover(Stored.LastLoss loss) {
-    mask = new VersionMask(loss.name());
+    lastLoss = loss;
   }
 
-  /** The table's own log has lost writes, which counts for more than any loss that it inherits. */
-  void noteLoss(long name) {
-    if (name != mask.lastLoss()) {
-      mask = new VersionMask(name);
-      outbox.put(RowKeys.LAST_LOSS, new Stored.LastLoss(name));
+  /** A forced restart of the table's own log counts for more than any loss that it inherits. */
+  void noteForced(long forcedAt) {
+    if (forcedAt != 0 && forcedAt != lastLoss.forcedAt()) {
+      noteLoss(forcedAt, forcedAt);
+    }
+  }
+
+  void noteLoss(long name, long forcedAt) {
+    if (name != lastLoss.name()) {
+      lastLoss = new Stored.LastLoss(name, forcedAt);
+      outbox.put(RowKeys.LAST_LOSS, lastLoss);
     }
   }
 
@@ -68,7 +74,8 @@ final class Keyspace {
   }
 
   Vote vote(Part part) {
-    return mask.vote(part, it -> judge.vote(it, workspace::cell, workspace::outcome));
+    return new VersionMask(lastLoss.name())
+        .vote(part, it -> judge.vote(it, workspace::cell, workspace::outcome));
   }
 
   /** Makes the writes of a part on which {@code voter} said yes. */

@@ -260,6 +260,7 @@ final class Reign {
       case Reconciliation.Inspect inspect -> inspect(inspect, context);
       case Reconciliation.HandOver(var range) -> splitting.handOver(range, context);
       case Reconciliation.Adopt(var slots) -> adoption.begin(slots, context);
+      case Reconciliation.NoteLoss(long name) -> desk.keyspace.noteLoss(name, forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
       case Reconciliation.ForceDecision(var attempt, boolean commit) -> {
         context.mark(commit ? "was forced to commit" : "was forced to abort");
@@ -523,9 +524,7 @@ final class Reign {
     if (!desk.estate.ownsAny()) {
       return;
     }
-    if (forcedAt != 0) {
-      desk.keyspace.noteLoss(forcedAt);
-    }
+    desk.keyspace.noteForced(forcedAt);
     recoveriesLeft = rows.size();
     for (Disk.Row row : rows) {
       var undecided = (Stored.Undecided) row.value();

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 public final class RowKeys {
   static final Bytes WATERMARKS = Bytes.of("sw");
   static final Bytes GENERATION = Bytes.of("sg");
-  static final Bytes LAST_LOSS = Bytes.of("sl");
+  public static final Bytes LAST_LOSS = Bytes.of("sl");
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
   static final Bytes THINNED = Bytes.of("st");

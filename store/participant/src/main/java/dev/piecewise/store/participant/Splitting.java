@@ -256,7 +256,7 @@ final class Splitting {
     changes.add(new Disk.Put(RowKeys.DEED, Stored.Deed.to(slots)));
     if (isTransferring()) {
       // An earlier child may have served these slots, and its writes are gone.
-      changes.add(new Disk.Put(RowKeys.LAST_LOSS, new Stored.LastLoss(courier.label().epoch())));
+      changes.add(new Disk.Put(RowKeys.LAST_LOSS, new Stored.LastLoss(courier.label().epoch(), 0)));
     }
     desk.keyspace.part(isTransferring() ? 0 : copy.keys());
     copy = null;

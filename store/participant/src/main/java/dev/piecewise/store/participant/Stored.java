@@ -108,8 +108,12 @@ public sealed interface Stored extends Table.Sized {
   /** See {@link Judge}. */
   record Generation(long number, long expiredBelowMillis) implements Stored {}
 
-  /** See {@link VersionMask}. */
-  record LastLoss(long name) implements Stored {}
+  /**
+   * See {@link VersionMask}.
+   *
+   * @param forcedAt the last forced restart that the writer's log remembered, or 0
+   */
+  record LastLoss(long name, long forcedAt) implements Stored {}
 
   /**
    * How far {@link Aging} has come, for the next leader.

@@ -15,14 +15,12 @@ import java.util.function.Function;
  * @param lastLoss 0 if there has been none
  */
 record VersionMask(long lastLoss) {
-  static final VersionMask NONE = new VersionMask(0);
-
   /** Makes names that are close differ in the high bits, which a key's writes never reach. */
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
   /** What a judge that knows only true versions says to a client. */
   Vote vote(Part part, Function<Part, Vote> judge) {
-    if (equals(NONE)) {
+    if (lastLoss == 0) {
       return judge.apply(part);
     }
     Vote vote = judge.apply(new Part(part.claim(), part.ops().stream().map(this::unmask).toList()));

@@ -260,6 +260,19 @@ class ReconciliationTest {
     assertThat(ask(watch)).isInstanceOf(Vote.Yes.class);
   }
 
+  @Test
+  void aLossThatAnOperatorNamesEndsWatchesForGood() {
+    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("1"))));
+    beginReign(77);
+    Op watch = watch(UPPER_KEY);
+
+    outside().send(Reconciliation.at(0, 0), new Reconciliation.NoteLoss(88));
+    pass(1);
+    beginReign(77);
+
+    assertThat(ask(watch)).isInstanceOf(Vote.Declined.class);
+  }
+
   private void beginReign(long forcedAt) {
     store.tables.getFirst().forcedAt = forcedAt;
     store

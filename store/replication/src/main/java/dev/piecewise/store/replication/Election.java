@@ -22,6 +22,9 @@ final class Election {
     STANDING
   }
 
+  /** Guests come after all members. They may need each other's votes, so no two may tie. */
+  private static final int FIRST_GUEST_RANK = 1 << 30;
+
   private final ReplicationSettings.Timing timing;
   private final Standing self;
   private final StoredLog log;
@@ -271,7 +274,7 @@ final class Election {
 
   private int rank(int node) {
     int rank = log.members().everyone().indexOf(node);
-    return rank < 0 ? Integer.MAX_VALUE : rank;
+    return rank < 0 ? FIRST_GUEST_RANK + node : rank;
   }
 
   private Raft.Poll ownPoll() {

@@ -111,6 +111,30 @@ class GuestElectionTest {
   }
 
   @Test
+  void ofTwoGuestsWithTheLongestLogOneGivesWay() {
+    nodes.forEach(Node::boot);
+    Node member = nodes.getFirst();
+    member.take(new Log.Found(List.of(0)));
+    member.take(new Log.Listed(0, List.of(0)));
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    // The move waits for a node that never answers, so the guests do not become members.
+    member.take(new Log.ChangeMembers(member.reign, List.of(1, 2, 3), 1));
+    beat(5);
+    member.syncs = false;
+    member.take(new Log.Propose(member.reign, "unsynced"));
+    beat(1);
+    nodes.forEach(Node::boot);
+    assertThat(nodes.get(1).lastIndex())
+        .isEqualTo(nodes.get(2).lastIndex())
+        .isGreaterThan(member.lastIndex());
+
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    holdElections(nodes);
+
+    assertThat(isAnyElected()).isTrue();
+  }
+
+  @Test
   void aGuestVotesThoughItHasEntriesThatNoMemberHadSynced() {
     List<Node> members = foundOnTwo();
     Node leader = members.getFirst();
@@ -224,7 +248,8 @@ class GuestElectionTest {
   }
 
   private void settle() {
-    while (!work.isEmpty()) {
+    for (int steps = 0; !work.isEmpty(); steps++) {
+      assertThat(steps).as("the replicas come to rest").isLessThan(100_000);
       work.remove().run();
     }
   }

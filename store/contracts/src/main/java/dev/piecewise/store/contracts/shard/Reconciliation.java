@@ -50,6 +50,9 @@ public final class Reconciliation {
   /** Has a shard that owns nothing take these slots, with whatever rows it has of them. */
   public record Adopt(Span slots) implements Order {}
 
+  /** The shard has lost writes and gone on by itself, so no earlier watch may hold. */
+  public record NoteLoss(long name) implements Order {}
+
   /** Looks for an id in this slot whose outcome the attempt wrote. Answered by {@link Evidence}. */
   public record FindOutcome(Attempt attempt, int slot, Ref<Input> reconciler) implements Order {}
 

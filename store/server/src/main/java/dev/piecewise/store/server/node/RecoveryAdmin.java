@@ -7,11 +7,14 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.Stored;
 import dev.piecewise.store.placement.Host;
 import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replica;
@@ -29,13 +32,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the steps of {@code recover} on one node. LOG and ROWS are answered with {@link
- * Remains}. Each other is answered with its {@link RecoveryState}, and the machines ignore one that
- * does not fit their state.
+ * Remains}, and LOSS with the last that the shard's table has. Each other is answered with its
+ * {@link RecoveryState}, and the machines ignore one that does not fit their state.
  *
  * <pre>
  * PIECEWISE RECOVER WAITING
  * PIECEWISE RECOVER LOG shard stamp position last
  * PIECEWISE RECOVER ROWS shard stamp key
+ * PIECEWISE RECOVER LOSS shard name
  * PIECEWISE RECOVER OPEN
  * PIECEWISE RECOVER CHART
  * PIECEWISE RECOVER LOST node…
@@ -63,6 +67,8 @@ record RecoveryAdmin(Node node, Chart founding) {
       return readerFor(words).log(Long.parseLong(words.get(3)), Long.parseLong(words.get(4)));
     } else if (step.equals("ROWS") && words.size() == 4) {
       return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
+    } else if (step.equals("LOSS") && words.size() == 3) {
+      return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
     } else if (step.equals("OPEN")) {
       node.send(Post.HOST.at(node.id()), new Post.OpenDirectory());
     } else if (step.equals("CHART")) {
@@ -88,7 +94,7 @@ record RecoveryAdmin(Node node, Chart founding) {
               Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
+          "RECOVER takes WAITING, LOG, ROWS, LOSS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
               + " SALVAGE");
     }
     return state();
@@ -120,6 +126,20 @@ record RecoveryAdmin(Node node, Chart founding) {
         }
       }
     }
+  }
+
+  /** A table has only what is committed, so the answer shows an earlier order of the same name. */
+  private Stored.LastLoss noteLoss(int shard, long name) {
+    var address = Reconciliation.at(node.id(), shard);
+    node.send(address, new Reconciliation.NoteLoss(name));
+    return node.inspectDisk(
+            address.as(Table.REPLICA),
+            TableReplica.class,
+            (_, disk) ->
+                disk.get(RowKeys.LAST_LOSS) instanceof Stored.LastLoss stored
+                    ? stored
+                    : new Stored.LastLoss(0, 0))
+        .join();
   }
 
   private RemainsReader readerFor(List<String> words) {
