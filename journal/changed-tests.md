@@ -396,6 +396,8 @@ It agrees with the judgements above, and adds these.
 | `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
+| 17 traces name the new field of `Witness`, and the patches `suspect-votes` and `half-a-log-passes-for-whole` follow the code | Each trace was replayed with its patch and written again. It has as many steps as before, and ends in the same violation |
+| `GuestElectionTest` fails after 100,000 steps without rest, and `RestoreTest` also holds a watch across `recover` | Both add a demand |
 | The patch `old-disks-take-a-shard-back` also takes out B146's rule | Two rules now stop that run, so the bug comes back only without both |
 | The trace `repeated-split-copies-attempts-without-rows` has one more row in six lines | A split that is made again now names its loss. The steps and the violation are the same |
 
