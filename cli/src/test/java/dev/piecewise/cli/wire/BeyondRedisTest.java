@@ -103,6 +103,22 @@ class BeyondRedisTest {
   }
 
   @Test
+  void aPipelineInOneSlotMayReadMoreThanOneTransactionMay() throws IOException {
+    assertThat(client.call("SET", "{slot}large", LARGEST)).isEqualTo(OK);
+    var commands = new ArrayList<>(List.of(words("INCR {slot}count")));
+    IntStream.range(0, 14).forEach(_ -> commands.add(words("MGET" + " {slot}large".repeat(7))));
+    commands.add(words("INCR {slot}count"));
+
+    client.send(commands);
+
+    assertThat(client.reply()).isEqualTo(":1\r\n");
+    for (int read = 0; read < 14; read++) {
+      assertThat(client.reply().length()).isGreaterThan(7 * LARGEST.length());
+    }
+    assertThat(client.reply()).isEqualTo(":2\r\n");
+  }
+
+  @Test
   void thousandsOfAppendsToALargeValueNeitherStallNorKillItsLeader() throws IOException {
     assertThat(client.call("SET", "growing", "v".repeat(1_000_000))).isEqualTo(OK);
     assertThat(execRepeated(8_000, "APPEND growing v", "GET growing"))

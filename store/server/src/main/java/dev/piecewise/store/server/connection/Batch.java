@@ -15,50 +15,41 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Pipelined data commands, run as one transaction: that keeps their order and costs one round trip.
  * The client did not ask for all or nothing, though, so when the transaction fails it is cut into
  * parts, until each failure belongs to a single command.
+ *
+ * <p>Commands share a batch only if all their keys are in one slot. A transaction that is in doubt
+ * cannot be cut, and one across shards would keep its keys locked on all of them while any is away.
  */
 final class Batch implements Job {
   /** The commands that are still to run. The first part is the one under way. */
   private final ArrayDeque<List<Call.Data>> parts = new ArrayDeque<>();
 
-  private final int slots;
-
   /** Takes {@code first}, and as many data commands from the head of {@code waiting} as fit. */
-  Batch(Call.Data first, Deque<Call> waiting, int maxSlots, ConnectionSettings settings) {
+  Batch(Call.Data first, Deque<Call> waiting, ConnectionSettings settings) {
     var calls = new ArrayList<>(List.of(first));
     int ops = first.ops().size();
     long bytes = Limits.bytesOf(first.ops());
-    var spanned = new HashSet<>(Set.of(slotOf(first)));
-    while (waiting.peekFirst() instanceof Call.Data next) {
+    int slot = Slots.of(first.ops().getFirst().key());
+    boolean mayShare = isWithin(slot, first);
+    while (mayShare && waiting.peekFirst() instanceof Call.Data next && isWithin(slot, next)) {
       ops += next.ops().size();
       bytes += Limits.bytesOf(next.ops());
-      int slot = slotOf(next);
-      boolean tooBroad = spanned.size() == maxSlots && !spanned.contains(slot);
-      if (tooBroad || ops > settings.batchOps() || bytes > settings.batchBytes()) {
+      if (ops > settings.batchOps() || bytes > settings.batchBytes()) {
         break;
       }
-      spanned.add(slot);
       calls.add(next);
       waiting.removeFirst();
     }
     parts.add(List.copyOf(calls));
-    slots = spanned.size();
   }
 
-  /** Each command counts for the slot of its first key: any others are the client's own choice. */
-  int slots() {
-    return slots;
-  }
-
-  private static int slotOf(Call.Data call) {
-    return Slots.of(call.ops().getFirst().key());
+  private static boolean isWithin(int slot, Call.Data call) {
+    return call.ops().stream().allMatch(op -> Slots.of(op.key()) == slot);
   }
 
   @Override
@@ -76,7 +67,7 @@ final class Batch implements Job {
     return switch (answer) {
       case Answer.Committed(List<Result> results) -> replies(part, results);
       case Answer.Declined(int index, Failure why) -> cutAtFailure(part, index, why);
-      // One shard that is away must not fail the commands for all the others.
+      // A shard may have room for each command, and not for all of them at once.
       case Answer.TryAgain _ when part.size() > 1 -> runSingly(part);
       default -> Collections.nCopies(part.size(), Answers.unsettled(answer));
     };

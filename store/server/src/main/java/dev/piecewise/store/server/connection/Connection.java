@@ -30,7 +30,6 @@ public final class Connection implements Machine<Object> {
   private final Ref<Store.Request> coordinator;
   private final ConnectionSettings settings;
   private final Outbox outbox;
-  private final Breadth breadth;
 
   /** The calls that have not begun. The socket bounds how many there are. */
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
@@ -51,7 +50,6 @@ public final class Connection implements Machine<Object> {
     this.coordinator = coordinator;
     this.settings = settings;
     this.outbox = new Outbox(socket, settings.replyBytes());
-    this.breadth = new Breadth(settings);
     this.concurrent = new ConcurrentCalls(settings, outbox);
   }
 
@@ -70,7 +68,6 @@ public final class Connection implements Machine<Object> {
       case Store.Reply(_, Answer answer) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
-        breadth.answered(context);
         settle(answer);
         if (job != null) {
           context.mark(
@@ -97,11 +94,6 @@ public final class Connection implements Machine<Object> {
     outbox.flush(context);
   }
 
-  @Override
-  public void remind(Object slow, Context context) {
-    breadth.batchIsSlow(context);
-  }
-
   private boolean mayBeginNext() {
     return !waiting.isEmpty()
         && concurrent.size() < (waiting.getFirst().mayOverlap() ? settings.concurrentCalls() : 1);
@@ -114,7 +106,7 @@ public final class Connection implements Machine<Object> {
         ask(request.tag(), request.command(), false, context);
       }
       case Call.Data data when data.isRead() -> concurrent.addRead(data);
-      case Call.Data data -> job = breadth.begin(data, waiting, context);
+      case Call.Data data -> job = new Batch(data, waiting, settings);
       case Call.SetAllIfAbsent all -> job = new SingleJobs.SetAllIfAbsent(all);
       case Call.Keyspace keyspace -> job = new SingleJobs.Keyspace(keyspace);
       case Call.Watch(List<Bytes> keys) ->

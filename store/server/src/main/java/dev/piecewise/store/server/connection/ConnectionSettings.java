@@ -1,15 +1,10 @@
 package dev.piecewise.store.server.connection;
 
-import java.time.Duration;
-
 /**
  * How much one connection does at a time.
  *
- * @param batchOps pipelined commands share a transaction up to this many operations
+ * @param batchOps pipelined commands of one slot share a transaction up to this many operations
  * @param batchBytes and up to this many bytes of keys and values
- * @param longPipeline a batch spans slots only if this many calls are waiting
- * @param firstBatchSlots how many it may span at first
- * @param slowBatch a batch that takes this long lowers the limit on slots
  * @param concurrentCalls how many TXN calls and reads may be begun and not yet replied to
  * @param concurrentReads how many requests for reads may be open
  * @param replyBytes after this much of replies, the connection asks the socket for room
@@ -19,13 +14,10 @@ import java.time.Duration;
 public record ConnectionSettings(
     int batchOps,
     int batchBytes,
-    int longPipeline,
-    int firstBatchSlots,
-    Duration slowBatch,
     int concurrentCalls,
     int concurrentReads,
     int replyBytes,
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
-      new ConnectionSettings(256, 1 << 20, 8, 16, Duration.ofMillis(30), 2_048, 128, 1 << 20, 16);
+      new ConnectionSettings(256, 1 << 20, 2_048, 128, 1 << 20, 16);
 }

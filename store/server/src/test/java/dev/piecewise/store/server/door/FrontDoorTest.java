@@ -126,6 +126,26 @@ class FrontDoorTest {
   }
 
   @Test
+  void aRefusedCommandDoesNotFailItsNeighboursInOneSlot() throws IOException {
+    assertThat(doorstep.connectWith("INCR {away}a\r\nINCR away\r\nINCR {away}a\r\n").lines(3))
+        .map(line -> line.split(" ", -1)[0])
+        .containsExactly(":1", "-TRYAGAIN", ":2");
+  }
+
+  @Test
+  void aLongPipelineDoesNotTieItsWritesToAnotherSlot() throws IOException {
+    assertThat(doorstep.connectWith("INCR a\r\n".repeat(9) + "GET stuck\r\n").lines(9))
+        .endsWith(":9");
+  }
+
+  @Test
+  void aCommandAcrossSlotsSharesItsCommitWithNoOther() throws IOException {
+    assertThat(doorstep.connectWith("INCR a\r\nMGET a stuck\r\n").lines(1)).containsExactly(":1");
+    assertThat(doorstep.connectWith("MSET {stuck}a 1 b 1\r\nGET stuck\r\n").lines(1))
+        .containsExactly("+OK");
+  }
+
+  @Test
   void aValueThatIsTooLongIsAnErrorAndAbortsMulti() throws IOException {
     client.send(set("a", LARGEST) + "MULTI\r\n" + set("a", LARGEST + "v") + "EXEC\r\nSTRLEN a\r\n");
     assertThat(client.lines(5))

@@ -17,7 +17,6 @@ import dev.piecewise.store.server.connection.model.AnyClient;
 import dev.piecewise.store.server.connection.model.AnyClient.Habits;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
 import dev.piecewise.store.server.connection.model.Pacing;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -29,11 +28,11 @@ public final class ConnectionChecks implements Suite {
   private static final List<Ref<Store.Request>> COORDINATORS =
       List.of(Store.COORDINATOR.at(0), Store.COORDINATOR.at(1));
   private static final Map<Bytes, Cell> KEYS =
-      Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT);
+      Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT, Bytes.of("{a}b"), Cell.ABSENT);
 
   /** Batches of three operations, three overlapping calls, and room for about four replies. */
   public static final ConnectionSettings TINY =
-      new ConnectionSettings(3, 64, 2, 2, Duration.ofMillis(1), 3, 2, 64, 1);
+      new ConnectionSettings(3, 64, 3, 2, 64, 1);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
@@ -44,6 +43,12 @@ public final class ConnectionChecks implements Suite {
       List.of(
           Habits.of(3, 3, "SET a x", "INCR a", "INCR b", "GET b", "PING"),
           Habits.of(1, 1, "MGET a b", "SET a 1", "MSET a 1 b x"));
+
+  /** The same with both keys in one slot, so that their commands share batches. */
+  private static final List<Habits> PIPELINES_IN_ONE_SLOT =
+      List.of(
+          Habits.of(3, 3, "SET a x", "INCR a", "INCR {a}b", "GET {a}b", "PING"),
+          Habits.of(1, 1, "MGET a {a}b", "SET a 1", "MSET a 1 {a}b x"));
 
   private static final String[] CONTROL_WORDS = {
     "MULTI", "EXEC", "DISCARD", "WATCH a", "UNWATCH", "INCR a", "INCRBY a x", "NO"
@@ -179,7 +184,12 @@ public final class ConnectionChecks implements Suite {
             .reachesMark(
                 "went on after a decline",
                 "went on with a part of a batch",
-                "slow batch",
+                "reply ERR",
+                "reply INDOUBT"),
+        refinement("pipelines.one-slot", PIPELINES_IN_ONE_SLOT, small)
+            .reachesMark(
+                "went on after a decline",
+                "went on with a part of a batch",
                 "reply ERR",
                 "reply INDOUBT"),
         refinement("multi", List.of(Habits.of(7, 1, CONTROL_WORDS), Habits.of(0, 0)), small)
