@@ -396,3 +396,15 @@ It agrees with the judgements above, and adds these.
 | `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
+
+An independent review read those four, and the last three below. It planted no bugs.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest`'s `FORCE` | As strict. The directory must still be forced by the same deadline, and all that follows is unchanged |
+| `DrivenGroup` and `HostTest` | As strict. No assertion changed, and `HostTest` demands the same two addressees and has a new case. The asking again that a replica used to do is now the fixture's, so only `HostTest` and the tests of real processes guard it |
+| `FormerReplicaChecks` and its patch | As strict. The mark is made at the same place in `Election` |
+| `SeparateNodes.describe` | As strict. Its one earlier user changes only an address for peers, which the test does not call |
+| `WideAttemptTest` | Stricter. It has a new case, and the old ones prepare the same attempt as before |
+| `SimulatedStore` takes a vote out of a `CitableVote` | As strict. The vote is judged as any other. The citation is not judged here, and never was |
+| `LostCoordinatorTest` sends a write of the first round again | As strict about its subject: the fault, the load and all that is demanded after the fault are the same, the first round must still be acknowledged by the doomed coordinator, and the shards must still finish some attempt. It is weaker in one thing: a `-TRYAGAIN`, or an `-INDOUBT`, from a cluster with no fault no longer fails it, whatever the cause. Only `-TRYAGAIN` is reported to have been seen |
