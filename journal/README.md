@@ -123,6 +123,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B163 | [A local cluster did not resume on another port](bug-163-another-port.md) | Fixed |
 | B164 | [A `WATCH` from before `recover` missed a write from after it](bug-164-watch-across-a-recovery.md) | Fixed |
 | B169 | [A backup that was copied over its folder was not restored](bug-169-backup-copied-over-a-folder.md) | Fixed |
+| B165 | [A plain pipeline locked keys of healthy shards while another was down](bug-165-a-pipeline-ties-shards-together.md) | Fixed |
 | B166 | [A protocol error could cost the replies before it](bug-166-reset-drops-replies.md) | Fixed |
 | B167 | [Clients that watched the same keys again were closed for memory that they did not hold](bug-167-watches-counted-twice.md) | Fixed |
 | B168 | [A `TXN` of 16,384 `ADDMIN`s was refused](bug-168-longest-transaction.md) | Fixed |

@@ -408,3 +408,17 @@ An independent review read those four, and the last three below. It planted no b
 | `WideAttemptTest` | Stricter. It has a new case, and the old ones prepare the same attempt as before |
 | `SimulatedStore` takes a vote out of a `CitableVote` | As strict. The vote is judged as any other. The citation is not judged here, and never was |
 | `LostCoordinatorTest` sends a write of the first round again | As strict about its subject: the fault, the load and all that is demanded after the fault are the same, the first round must still be acknowledged by the doomed coordinator, and the shards must still finish some attempt. It is weaker in one thing: a `-TRYAGAIN`, or an `-INDOUBT`, from a cluster with no fault no longer fails it, whatever the cause. Only `-TRYAGAIN` is reported to have been seen |
+
+# For B165
+
+Nobody else has checked these.
+
+| Change | Why |
+|---|---|
+| `connection.refines.pipelines` no longer demands the mark "slow batch", and `TINY` has three settings fewer | The timer that made the mark is gone. The check's clients, bounds and other marks are the same |
+| `connection.refines.pipelines.one-slot` is new, and the store of the connection's checks has a third key for it | The keys `a` and `b` are in two slots, so their commands no longer share a batch. The new check has the same clients with two keys in one slot |
+| `FrontDoorTest.aRefusedCommandDoesNotFailItsNeighboursInOneSlot` is new | The test that it copies is unchanged, and has its keys in two slots |
+| Four patches in `bugs/connection`, and `batch-in-doubt-runs-again` | One line of context changed in each. They plant the same bugs |
+| `StockClientsTest.redisCliLoadsInBulk` gives each 20 keys a hash tag | It has no fault, and the same 20,000 keys and assertions. Unchanged, it passed too, but took 34 s of the 300 that it may, which is too little slack for a busy machine. It now changes slot 1,000 times, and no longer with every key |
+
+No patch or trace was retired. `mutants/results` is a record of past draws, so it keeps its one mutant of `Breadth`, which can no longer be drawn.

@@ -3,12 +3,14 @@
 A connection's commands must take effect in the order sent. Requests to different shards take effect in any order, so the
 plain way is one at a time, and then a pipeline is no faster than a loop.
 
+Today commands are merged only within one slot. Option 3 was kept until [B165](bug-165-a-pipeline-ties-shards-together.md), which has the present figures.
+
 ## Options
 
 1. **One at a time.**
 2. **Merge what is waiting into one transaction.** One commit, and the order holds trivially. If it fails, cut it at the
    failing command and run the parts.
-3. **Merge, but limit how many slots a batch spans.** Kept.
+3. **Merge, but limit how many slots a batch spans.** Kept at first. The limit is now one.
 4. Send reads together and check their versions in a second round. Not built: with two busy keys it cannot tell which read
    came first, so it ends up as option 1 just where it matters.
 
@@ -39,18 +41,18 @@ of transfers / reads in ms. At 1,000 a second every node was paused once, for 20
 | 1,000/s | 22 / 3,300 and 103 / 6,900 | 13,500 / 8,700 and **4.5 / 3.2** | 243 / 8,400 and 33 / 2,300 |
 
 Merging everything collapsed in two runs of three, and was by far the best in the third, because it clears a backlog of reads
-at once. The other two never collapsed, but their reads fell seconds behind. A slow reader harms only itself, so the limit won:
+at once. The other two never collapsed, but their reads fell seconds behind. A slow reader harms only itself, so the limit won. Until B165 it worked like this:
 
 - A batch spans slots only if at least 8 calls are waiting. Light pipelining never takes a lock that it did not ask for.
 - It may span 16 at first. That halves when a batch takes 30 ms, and grows by a sixteenth when a full batch is quicker.
   Growing by a whole slot each time was tried first (61 above), and swings between 1 and 2 under load.
 
-8, 16 and 30 are reasoned, not tuned. The real cure is a cross-shard read that takes no locks, which needs versions in the shards.
+8, 16 and 30 were reasoned, not tuned. The real cure is a cross-shard read that takes no locks, which needs versions in the shards.
 
 ## Two more prices
 
-- A batch that is refused runs again singly, so that one absent shard does not fail commands for the others. A batch that ends
-  in doubt cannot: all its commands are answered `-INDOUBT`, and its keys on healthy shards stay locked until it is decided.
+- A batch that is refused runs again singly, so that no command is refused for the sake of another. A batch that ends
+  in doubt cannot: all its commands are answered `-INDOUBT`. While batches spanned shards, its keys on healthy shards also stayed locked until it was decided. That was B165.
 - Only the first command's failure is true as it stands. A later one failed in a state that the commands before it would have
   made, so it runs again after them.
 

@@ -103,7 +103,9 @@ class StockClientsTest {
   @Test
   void redisCliLoadsInBulk() throws Exception {
     var sets = new StringBuilder();
-    IntStream.range(0, 20_000).forEach(key -> sets.append("SET key").append(key).append(" v\r\n"));
+    // Each change of slot costs a commit.
+    IntStream.range(0, 20_000)
+        .forEach(key -> sets.append("SET {%d}key%d v\r\n".formatted(key / 20, key)));
     assertThat(redisCli(sets.toString(), "--pipe")).contains("errors: 0, replies: 20000");
     assertThat(redisCli("", "DBSIZE")).isEqualTo("20000\n");
   }
