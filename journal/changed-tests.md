@@ -422,3 +422,4 @@ Nobody else has checked these.
 | `StockClientsTest.redisCliLoadsInBulk` gives each 20 keys a hash tag | It has no fault, and the same 20,000 keys and assertions. Unchanged, it passed too, but took 34 s of the 300 that it may, which is too little slack for a busy machine. It now changes slot 1,000 times, and no longer with every key |
 
 No patch or trace was retired. `mutants/results` is a record of past draws, so it keeps its one mutant of `Breadth`, which can no longer be drawn.
+The four patches are still found by `connection.refines.barriers` or `.overlap`, and `batch-in-doubt-runs-again` by both checks of pipelines, each with one seed.
