@@ -378,15 +378,15 @@ It agrees with the judgements above, and adds these.
 | `OddFaultsTest`, `SimulatedStore`, `Simulation`, `GuestElectionTest`, `ForeignLogTest`, `AbsurdPeerTest`, the tests of recordings | They add cases, or follow new signatures |
 | `RemovalChecks` and `Sites`, before 09008ed6 | As strict, as judged above |
 
-## Weaker
+## Weaker, and what was done about it
 
-| Change | What was lost | What would restore it |
+| Change | What was lost | What was done |
 |---|---|---|
-| Two cases of `AbsencesTest` demand that a restart does not end without nodes 3 and 4 | They used to demand that both are awaited. They now pass if just one of the two is wrongly absent | Also demand that neither is `ABSENT` in the chart |
-| The audit's `Change.move` gives up if a replica that it would keep is on no node that it knows as a holder | Its reason is a status from no node, or from one that is out of date. But it also passes over a serving shard that lists a removed node. It cannot starve a named fault unnoticed, since that makes the run inconclusive. Nothing counts the moves behind the faults, and nothing did before | Give up only if the shard is `unavailable`. Let `PromisesTest` demand a move and a split among the changes |
-| `conform` always uses the model that thins | That model may tell a *coordinator* `Forgotten` about any part that it no longer holds. It used to need a seal from the other shards. So a vote that is forgotten too soon shows only if a fellow asks, and otherwise costs an `-INDOUBT`. The checks without `thins` are as before | In `ShardModel.mayThin`, demand of a coordinator's question too that the prepare's other slots are clear. This was not tried |
-| `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes now send messages that no check sends, and a wrong citation passes. Only `CitationsTest`, `HostTest` and `RestoreTest` guard them | Give the replicas of one whole-system check their shard, with the invariant that a cited place is committed |
-| `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case has `AbsencesTest`, and no test on real processes | Keep the twelve nodes as a case that must pass |
+| Two cases of `AbsencesTest` demand that a restart does not end without nodes 3 and 4 | They used to demand that both are awaited. They then passed if just one of the two was wrongly absent | Restored. They also demand that neither is `ABSENT` in the chart |
+| The audit's `Change.move` gives up if a replica that it would keep is on no node that it knows as a holder | Its reason is a status from no node, or from one that is out of date. But it also passed over a serving shard that lists a removed node. Nothing counted the moves behind the faults, and nothing did before | It gives up only if the status may be out of date: the shard is `unavailable`, or a node is down. The first alone would not do, since two nodes with an old map can serve a shard while all that know better are silent. `ChangeTest` has these cases, and one fails with the old rule. `PromisesTest` demands a move and a split among the changes: moves follow each other behind some twenty faults, and a split is asked for before every second of those |
+| `conform` always uses the model that thins | That model could tell a *coordinator* `Forgotten` about any part that it no longer held. It used to need a seal from the other shards. So a vote that was forgotten too soon showed only if a fellow asked, and otherwise cost an `-INDOUBT`. The checks without `thins` are as before | Restored as far as the store allows. A vote that was cast for an attempt across shards, and is not a no, may be called forgotten only once its other slots are clear. `ThinningRecordingTest` has that case, which fails with the old model. The rest stays loose, because the store rightly does it: a coordinator names no slots, so a thinning shard cannot tell a vote that it never cast from one that it deleted, and says `Forgotten` of both. With that demanded of every vote, `participant.refines-shard.thinned` failed on correct code in four steps. A vote from before a recording is also exempt, since its slots may have been called clear before it |
+| `conform` takes citations off the messages, and no check has them | The vote or decision inside is judged as before, so no old demand is lost. But nodes sent messages that no check sent, and a wrong citation passed. Only `CitationsTest`, `HostTest` and `RestoreTest` guarded them | `CitedPlacesTest` runs the whole store while it reshards and crashes, with replicas that know their shard. Each citation must name a position that is committed, a term that has begun and an origin that the leaders have, and a yes must be logged by the place that it cites. It takes 20 s, and found each of four planted bugs: a position too high, one too low, a wrong term and a wrong origin. It does not demand that a write cites all that it should, and `conform` still takes citations off |
+| `two-old-deaths.py` has six nodes, not twelve | It now shows what is left of B73. The fixed case had `AbsencesTest`, and no test on real processes | Restored. `OldDeathsTest` has the fixed case on eight real nodes, the fewest in which two can be absent. It takes about a minute, and fails at the restart if `TopologySync` waits for absent nodes |
 
 # For B146 to B149, B163, B164 and B169
 
@@ -396,8 +396,10 @@ It agrees with the judgements above, and adds these.
 | `DrivenGroup` does for citations what a host does, once in each of its rounds, and `HostTest` fires the host's timer before it looks at the questions | A replica no longer asks by itself. The assertions are the same |
 | `FormerReplicaChecks` and one patch name the mark "restarted members wait for their guests" | It was renamed |
 | `SeparateNodes.describe` also changes the addresses that the test uses | A new test changes the client addresses |
+| The patch `old-disks-take-a-shard-back` also takes out B146's rule | Two rules now stop that run, so the bug comes back only without both |
+| The trace `repeated-split-copies-attempts-without-rows` has one more row in six lines | A split that is made again now names its loss. The steps and the violation are the same |
 
-An independent review read those four, and the last three below. It planted no bugs.
+An independent review read the first four of those, and three more. It planted no bugs.
 
 | Change | Judgement |
 |---|---|
@@ -423,3 +425,10 @@ Nobody else has checked these.
 
 No patch or trace was retired. `mutants/results` is a record of past draws, so it keeps its one mutant of `Breadth`, which can no longer be drawn.
 The four patches are still found by `connection.refines.barriers` or `.overlap`, and `batch-in-doubt-runs-again` by both checks of pipelines, each with one seed.
+
+# The order of a set: B28
+
+| Test | Change |
+|---|---|
+| `MisbehavingHandlerTest.iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion, but the machine fills its `HashMap` from a sorted map. A copy of `Map.of` keeps the JVM's order among keys that collide, so to iterate one is now refused (`SetOrderTest.InACopy`) |
+| `known-issues/run B28` | Its four checks are refused. It now shows a record's `toString` |

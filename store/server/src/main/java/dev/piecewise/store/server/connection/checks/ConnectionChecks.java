@@ -31,8 +31,7 @@ public final class ConnectionChecks implements Suite {
       Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT, Bytes.of("{a}b"), Cell.ABSENT);
 
   /** Batches of three operations, three overlapping calls, and room for about four replies. */
-  public static final ConnectionSettings TINY =
-      new ConnectionSettings(3, 64, 3, 2, 64, 1);
+  public static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 3, 2, 64, 1);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
