@@ -401,6 +401,33 @@ It agrees with the judgements above, and adds these.
 | The patch `old-disks-take-a-shard-back` also takes out B146's rule | Two rules now stop that run, so the bug comes back only without both |
 | The trace `repeated-split-copies-attempts-without-rows` has one more row in six lines | A split that is made again now names its loss. The steps and the violation are the same |
 
+An independent review read the first four of those, and three more. It planted no bugs.
+
+| Change | Judgement |
+|---|---|
+| `RecoverTest`'s `FORCE` | As strict. The directory must still be forced by the same deadline, and all that follows is unchanged |
+| `DrivenGroup` and `HostTest` | As strict. No assertion changed, and `HostTest` demands the same two addressees and has a new case. The asking again that a replica used to do is now the fixture's, so only `HostTest` and the tests of real processes guard it |
+| `FormerReplicaChecks` and its patch | As strict. The mark is made at the same place in `Election` |
+| `SeparateNodes.describe` | As strict. Its one earlier user changes only an address for peers, which the test does not call |
+| `WideAttemptTest` | Stricter. It has a new case, and the old ones prepare the same attempt as before |
+| `SimulatedStore` takes a vote out of a `CitableVote` | As strict. The vote is judged as any other. The citation is not judged here, and never was |
+| `LostCoordinatorTest` sends a write of the first round again | As strict about its subject: the fault, the load and all that is demanded after the fault are the same, the first round must still be acknowledged by the doomed coordinator, and the shards must still finish some attempt. It is weaker in one thing: a `-TRYAGAIN`, or an `-INDOUBT`, from a cluster with no fault no longer fails it, whatever the cause. Only `-TRYAGAIN` is reported to have been seen |
+
+# For B165
+
+Nobody else has checked these.
+
+| Change | Why |
+|---|---|
+| `connection.refines.pipelines` no longer demands the mark "slow batch", and `TINY` has three settings fewer | The timer that made the mark is gone. The check's clients, bounds and other marks are the same |
+| `connection.refines.pipelines.one-slot` is new, and the store of the connection's checks has a third key for it | The keys `a` and `b` are in two slots, so their commands no longer share a batch. The new check has the same clients with two keys in one slot |
+| `FrontDoorTest.aRefusedCommandDoesNotFailItsNeighboursInOneSlot` is new | The test that it copies is unchanged, and has its keys in two slots |
+| Four patches in `bugs/connection`, and `batch-in-doubt-runs-again` | One line of context changed in each. They plant the same bugs |
+| `StockClientsTest.redisCliLoadsInBulk` gives each 20 keys a hash tag | It has no fault, and the same 20,000 keys and assertions. Unchanged, it passed too, but took 34 s of the 300 that it may, which is too little slack for a busy machine. It now changes slot 1,000 times, and no longer with every key |
+
+No patch or trace was retired. `mutants/results` is a record of past draws, so it keeps its one mutant of `Breadth`, which can no longer be drawn.
+The four patches are still found by `connection.refines.barriers` or `.overlap`, and `batch-in-doubt-runs-again` by both checks of pipelines, each with one seed.
+
 # The order of a set: B28
 
 | Test | Change |
