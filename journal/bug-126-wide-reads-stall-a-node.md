@@ -16,8 +16,7 @@ In the first we counted inputs, and the questions were never among the costliest
 the asking at once, but questions that get no answer are repeated up to twelve times later.
 
 **A second route.** An independent test of that fix restarted one of three nodes under `MSET`s across 256 shards, and in two of three runs no node answered for over a minute. A new leader, or one that suspects a coordinator, asked about all its attempts at once.
-A shard now asks about one wide attempt at a time, and then keeps still for one patrol for every eight fellows that it has asked. `WideAttemptTest.newLeadersAskAboutOneWideAttemptAtATime` fails without that. In a run of the same load, every node confirmed
-every probe from 11 s after the restart on. The cost is that the keys of such attempts stay locked for longer: 9,500 votes were still in doubt after a minute.
+A shard now asks about one wide attempt at a time, and about the next once that is decided, or after one patrol for every eight fellows that it has asked. `WideAttemptTest.newLeadersAskAboutOneWideAttemptAtATime` fails without that. The first form of that fix always waited, and a second test found that it kept keys locked for up to 78 s on an ordinary cluster of 16 shards (`andAboutTheNextAsSoonAsThatIsDecided`).
 
 **What remains.** With 30 s of the same load, the `SET` had no answer after 21 s, and an `MGET` of three of the keys was next answered after 44 s. With 15 s of load and a heap of 512 MiB, the `SET` was
 answered after 21 s and the `MGET` after 34 s. Each is one run on a busy machine, and neither was profiled.

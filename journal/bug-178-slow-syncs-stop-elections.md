@@ -10,4 +10,7 @@ so the voter entered the term without voting, and then ignored the request. Noth
 
 **Test.** `GuestElectionTest.aCandidateWithASlowDiskDoesNotUseUpItsVotersVote`.
 
-**Cost.** A voter that has missed the request learns of the term only when the candidacy ends. An election still needs two syncs within a candidate's longest wait, which is 2 to 4 s.
+**Cost.** A voter that has missed the request learns of the term only when the candidacy ends. After seven failed terms in a row, a replica waits 8 to 16 s before it tries again, where it used to wait 2 to 4 s.
+
+**Review.** An independent test found that elections ended with syncs of 600 and 1,000 ms, and lost none of 425 writes, but in two of four runs did not end with 1,500 ms. The longest wait was shorter than two such syncs, and is now four times as long
+(`aCandidateThatKeepsFailingAllowsForTwoVerySlowSyncs`).

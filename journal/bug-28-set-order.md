@@ -61,9 +61,13 @@ One finding stops all the checks of a suite. To read a suite takes up to 1.7 s o
 - To read the suite of the MicroRaft example refused it, for the sets of enums in `Setup`.
 - Other designs were only weighed. A second JVM agrees on a set of two half of the time. To rewrite classes as they load needs an agent in every process that runs a check, and would still try only two orders.
 
+**Review.** An independent test tried 39 small suites, and got four past the scan. Three are now refused, and are in `SetOrderTest`: a `ConcurrentMap` or an `AbstractSet` of enums inside another map, and a record with a final `hashCode` of its own.
+It also found that `check --time` overran by the time that the suites took to read. That now counts, though the searches are always left half of the time.
+
 **Left.** `known-issues/run B28` shows the first of these.
 
 - A record's own `toString` prints a set in the JVM's order. The fix left to try is the refusal above, once `Shards.Recipe` has a `toString` of its own.
+- A handler may branch on an enum's `hashCode` itself. Only `System.identityHashCode` is refused.
 - A sort in the natural order or by `toString` keeps the JVM's order among unequal elements that tie.
 - The scan does not read a check that drives a library, nor code that is reached by reflection. It believes declared types, which an unchecked cast can belie.
 - A check that is run without `Options.suite` has its machines, monitors, predicates and factories read one by one. A set that passes from one to another, or comes from the code that built the check, goes unseen.

@@ -434,3 +434,12 @@ The four patches are still found by `connection.refines.barriers` or `.overlap`,
 |---|---|
 | `MisbehavingHandlerTest.iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion, but the machine fills its `HashMap` from a sorted map. A copy of `Map.of` keeps the JVM's order among keys that collide, so to iterate one is now refused (`SetOrderTest.InACopy`) |
 | `known-issues/run B28` | Its four checks are refused. It now shows a record's `toString` |
+
+# Independent reviews of the changes for B28, B146 and B164
+
+| Change | Judgement |
+|---|---|
+| The trace `repeated-split-copies-attempts-without-rows` | As strict |
+| The patch `old-disks-take-a-shard-back` | The trace alone is weaker, since it no longer fails without the floor. The rule is still guarded: without it, `store.former-replicas.moved-back` never reaches "log below a floor", which fails its test |
+| `iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion on a narrower input. The old input is harmless and is now refused, which is a cost of the fix |
+| The script of B28 | As strict for its purpose |

@@ -11,6 +11,7 @@ import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -361,6 +365,45 @@ class SetOrderTest {
     }
   }
 
+  static final class InAConcurrentMap extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<String, ConcurrentMap<Name, Integer>> all = new TreeMap<>();
+      all.put("a", new ConcurrentHashMap<>());
+      List.of(Name.values()).forEach(name -> all.get("a").put(name, 1));
+      seen = all.get("a").keySet().iterator().next();
+    }
+  }
+
+  static final class InAnAbstractSet extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<String, AbstractSet<Name>> all = new TreeMap<>();
+      all.put("a", new HashSet<>(List.of(Name.values())));
+      seen = all.get("a").iterator().next();
+    }
+  }
+
+  record Spelled(String name) {
+    @Override
+    public final boolean equals(Object other) {
+      return other instanceof Spelled it && it.name.equals(name);
+    }
+
+    @Override
+    public final int hashCode() {
+      return Name.valueOf(name).hashCode();
+    }
+  }
+
+  static final class ByAHashOfItsOwn extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<Spelled> all = new HashSet<>(List.of(new Spelled("ANN"), new Spelled("BOB")));
+      seen = all.iterator().next();
+    }
+  }
+
   static final class Predicates {
     static Check with(Check check) {
       return check.invariant("one of them is first", _ -> both().iterator().next() > 0);
@@ -392,6 +435,9 @@ class SetOrderTest {
     return forEach(
         List.of(
             AtOnce::new,
+            InAConcurrentMap::new,
+            InAnAbstractSet::new,
+            ByAHashOfItsOwn::new,
             InAVariable::new,
             InALaterRound::new,
             InACatchBlock::new,

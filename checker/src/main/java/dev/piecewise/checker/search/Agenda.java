@@ -46,11 +46,12 @@ public final class Agenda {
    * @param alarm runs as soon as one is, before its trace is shortened
    */
   public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
-    // The suites are read first, so that this takes no time from the searches.
+    // The suites are read first. That counts as time, but leaves the searches half of it.
+    long begun = System.nanoTime();
     items.stream()
         .filter(item -> item.check.library().isEmpty())
         .forEach(item -> Impurity.requireOrderUnseen(item.options.suite()));
-    startNanos = System.nanoTime();
+    startNanos = Math.max(begun, System.nanoTime() - Math.max(0, time.toNanos() / 2));
     this.items = items;
     this.time = time;
     turns = new Turns(threads);

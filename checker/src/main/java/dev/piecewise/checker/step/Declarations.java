@@ -2,12 +2,14 @@ package dev.piecewise.checker.step;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Signature;
 import java.lang.classfile.Signature.ClassTypeSig;
 import java.lang.classfile.Signature.TypeArg;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +36,8 @@ final class Declarations {
       Pattern.compile("java/util/(List|Optional|Map\\$Entry|(Sorted|Navigable|Tree)?(Set|Map))");
 
   private static final Pattern MAY_BE_HASHED =
-      Pattern.compile("java/(util/((Hash)?(Set|Map)|Collection)|lang/Iterable)");
+      Pattern.compile(
+          "java/(util/(concurrent/)?(Abstract|Concurrent|Weak|Identity)?((Hash)?(Set|Map)|Collection|Hashtable|Dictionary)|lang/Iterable)");
 
   private static final Signature ANYTHING = Signature.parseFrom("Ljava/lang/Object;");
 
@@ -126,14 +129,22 @@ final class Declarations {
                       .allMatch(each -> hashesAlike(each.asInternalName(), assumed)))
           .isPresent();
     }
-    // The compiler's own hashCode is final.
     return type.findAttribute(Attributes.record()).isPresent()
         && type.methods().stream()
             .filter(method -> method.methodName().equalsString("hashCode"))
-            .allMatch(method -> method.flags().has(AccessFlag.FINAL))
+            .allMatch(Declarations::isMadeByTheCompiler)
         && type.fields().stream()
             .filter(field -> !field.flags().has(AccessFlag.STATIC))
             .allMatch(field -> hashesAlike(typeOf(field), assumed));
+  }
+
+  private static boolean isMadeByTheCompiler(MethodModel method) {
+    return method.code().stream()
+        .flatMap(CodeModel::elementStream)
+        .anyMatch(
+            it ->
+                it instanceof InvokeDynamicInstruction call
+                    && call.bootstrapMethod().owner().displayName().equals("ObjectMethods"));
   }
 
   private static boolean mayBeHashed(Signature type) {

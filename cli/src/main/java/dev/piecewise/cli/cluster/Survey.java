@@ -304,6 +304,9 @@ public record Survey(
     // A member that was declared lost no longer counts towards a majority, but is still missed.
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
     if (leader.isEmpty() || 2 * counting <= voters) {
+      guestsOf(group)
+          .filter(node -> reports.containsKey(node) && reports.get(node).diskHung())
+          .forEach(node -> conditions.put(node, ReplicaCondition.DISK_HUNG));
       Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
       if (!conditions.containsValue(ReplicaCondition.DOWN)
           && !reports.isEmpty()
@@ -321,13 +324,11 @@ public record Survey(
             Health.UNAVAILABLE,
             diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
       }
-      boolean mostRestarted =
-          2 * conditions.values().stream().filter(it -> it.countsTowardsQuorum()).count() <= voters
-              && !conditions.containsValue(ReplicaCondition.DOWN);
-      List<Integer> guests = mostRestarted ? silentGuestsOf(group) : List.of();
+      boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
+      List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
       List<Integer> awaited =
           Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
-      boolean needsAll = !guests.isEmpty() || (mostRestarted && voters == 1);
+      boolean needsAll = !guests.isEmpty() || (allRun && counting == 0 && voters == 1);
       return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
     }
     boolean whole =
@@ -338,12 +339,12 @@ public record Survey(
         : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
   }
 
-  private List<Integer> silentGuestsOf(int group) {
-    return atlas.guests().stream()
-        .filter(guest -> guest.group() == group)
-        .map(Atlas.Guest::node)
-        .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
-        .toList();
+  private Stream<Integer> guestsOf(int group) {
+    return atlas.guests().stream().filter(it -> it.group() == group).map(Atlas.Guest::node);
+  }
+
+  private boolean isSilent(int node) {
+    return !reports.containsKey(node) && !unreached.contains(node);
   }
 
   /** The silent nodes whose topology any of these has yet to hear. */
@@ -353,7 +354,7 @@ public record Survey(
         .flatMap(node -> reports.get(node).awaited().stream())
         // A node without a topology goes by its description, which may list removed nodes.
         .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
-        .filter(node -> !reports.containsKey(node) && !unreached.contains(node))
+        .filter(this::isSilent)
         .distinct()
         .sorted()
         .toList();

@@ -154,6 +154,19 @@ class SurveyTest {
     assertThat(survey.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
   }
 
+  @Test
+  void aDeadNewcomerIsNamedThoughMostOfTheFormerMembersAreWell() {
+    Survey survey =
+        survey(
+            List.of(),
+            List.of(new Atlas.Guest(0, 3)),
+            report(0, replica(0, false, State.CAUGHT_UP)),
+            report(1, replica(0, false, State.CAUGHT_UP)),
+            report(2, replica(0, false, State.RESTARTED)));
+
+    assertThat(survey.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
+  }
+
   /** Of four nodes, with one shard on the first three. */
   private static Survey survey(List<Atlas.Child> children, NodeReport... reports) {
     return survey(children, List.of(), reports);

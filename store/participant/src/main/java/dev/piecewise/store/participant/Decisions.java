@@ -60,6 +60,9 @@ final class Decisions {
   /** Until the next wide attempt may be asked about. */
   private int quietPatrols;
 
+  /** The one that it keeps quiet for, or null. Its decision shows that the fellows keep up. */
+  private Attempt askedAbout;
+
   /** The nodes whose coordinators still owed a decision at the last patrol. */
   private Set<Integer> watched = Set.of();
 
@@ -204,6 +207,9 @@ final class Decisions {
     desk.telling.release(holder.ticket);
     desk.locks.release(holder.ticket, commit);
     desk.admission.finish(holder.ticket);
+    if (attempt.equals(askedAbout)) {
+      endQuiet(context);
+    }
   }
 
   /** A decline waits for all the votes just as a yes does, so that all were true together. */
@@ -270,10 +276,7 @@ final class Decisions {
       }
     }
     if (quietPatrols > 0 && --quietPatrols == 0) {
-      holders.values().stream()
-          .filter(Holder::awaitsItsTurn)
-          .min(Comparator.comparingInt(it -> it.patrolsLeft))
-          .ifPresent(longestWaiting -> askInTurn(longestWaiting, context));
+      endQuiet(context);
     }
     watch(awaited, context);
   }
@@ -338,11 +341,21 @@ final class Decisions {
     return late && appeals ? new Fellow.Appeal(resolve, ticket.slots) : resolve;
   }
 
+  private void endQuiet(Context context) {
+    quietPatrols = 0;
+    askedAbout = null;
+    holders.values().stream()
+        .filter(Holder::awaitsItsTurn)
+        .min(Comparator.comparingInt(it -> it.patrolsLeft))
+        .ifPresent(longestWaiting -> askInTurn(longestWaiting, context));
+  }
+
   private void askInTurn(Holder holder, Context context) {
     if (holder.width() == 1) {
       askFellows(holder, context);
     } else if (quietPatrols == 0) {
       quietPatrols = holder.width();
+      askedAbout = holder.ticket.attempt;
       askFellows(holder, context);
     } else {
       holder.patrolsLeft = Math.min(holder.patrolsLeft, 0);

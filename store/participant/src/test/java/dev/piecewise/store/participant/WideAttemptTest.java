@@ -59,20 +59,34 @@ class WideAttemptTest {
 
   @Test
   void newLeadersAskAboutOneWideAttemptAtATime() {
+    leaveFiveToNewLeaders(true);
+
+    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
+    simulation.cutLinks.clear();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
+  }
+
+  @Test
+  void andAboutTheNextAsSoonAsThatIsDecided() {
+    leaveFiveToNewLeaders(false);
+
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
+  }
+
+  private void leaveFiveToNewLeaders(boolean cutOff) {
     for (int number = 0; number < 5; number++) {
       prepare(new Attempt(0, 0, number));
     }
     simulation.runFor(Duration.ofMillis(500));
-
     for (int shard = 0; shard < SHARDS; shard++) {
+      for (int other = 0; cutOff && other < shard; other++) {
+        simulation.cutLinks.add(Set.of(shard, other));
+      }
       var table = Shard.at(shard, shard).as(Table.REPLICA);
       store.tables.get(shard).beginNextReign(simulation.contextOf(table));
     }
-
     simulation.runFor(Duration.ofMillis(200));
-    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
-    simulation.runFor(Duration.ofSeconds(2));
-    assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
   }
 
   private void prepare() {

@@ -25,6 +25,9 @@ final class Election {
   /** Guests come after all members. They may need each other's votes, so no two may tie. */
   private static final int FIRST_GUEST_RANK = 1 << 30;
 
+  /** An election takes two syncs in a row, on disks that may be just short of hanging. */
+  private static final int LONGEST_RETRY_IN_PATIENCES = 4;
+
   private final ReplicationSettings.Timing timing;
   private final Standing self;
   private final StoredLog log;
@@ -299,7 +302,8 @@ final class Election {
   }
 
   private void backOff(Context context) {
-    retryMillis = Math.min(2 * retryMillis, timing.patience().toMillis());
+    retryMillis =
+        Math.min(2 * retryMillis, LONGEST_RETRY_IN_PATIENCES * timing.patience().toMillis());
     armTimer(context);
   }
 

@@ -49,7 +49,8 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
 
   /**
    * @param patience how long a follower waits for its leader, before a random extra
-   * @param retry the first wait between attempts at election; it doubles up to {@code patience}
+   * @param retry the first wait between attempts at election; it doubles up to a few times {@code
+   *     patience}
    * @param gathering how long entries are held back from the {@link Understudy}
    * @param silentBeats how many unanswered heartbeats make a follower count as unreachable
    * @param handBackBeats for how many heartbeats the preferred leader must keep up before it is

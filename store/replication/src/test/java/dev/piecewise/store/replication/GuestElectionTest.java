@@ -219,6 +219,21 @@ class GuestElectionTest {
     assertThat(candidate.replica.status().elected()).isTrue();
   }
 
+  @Test
+  void aCandidateThatKeepsFailingAllowsForTwoVerySlowSyncs() {
+    Node candidate = nodes.getFirst();
+    candidate.boot();
+    candidate.take(new Log.Listed(0, ALL));
+    nodes.subList(1, 3).forEach(node -> node.hears = 0);
+    candidate.take(new Log.Found(ALL));
+
+    for (int term = 0; term < 10; term++) {
+      candidate.take(new Raft.Handover(candidate.replica.status().term()));
+    }
+
+    assertThat(candidate.lastWait).isGreaterThan(Duration.ofSeconds(6));
+  }
+
   /** Node 0 leads them, and the topology lists the third as a guest. */
   private List<Node> foundOnTwo() {
     List<Node> members = nodes.subList(0, 2);
@@ -262,6 +277,7 @@ class GuestElectionTest {
     private Replica replica;
     private long incarnation;
     private long reign;
+    private Duration lastWait;
     private boolean syncs;
 
     /** How many more messages reach it. */
@@ -359,6 +375,7 @@ class GuestElectionTest {
 
     @Override
     public void setTimer(Object reminder, Duration earliest, Duration latest) {
+      lastWait = earliest;
       timers.add(reminder);
     }
 
