@@ -411,7 +411,7 @@ An independent review read the first four of those, and three more. It planted n
 | `SeparateNodes.describe` | As strict. Its one earlier user changes only an address for peers, which the test does not call |
 | `WideAttemptTest` | Stricter. It has a new case, and the old ones prepare the same attempt as before |
 | `SimulatedStore` takes a vote out of a `CitableVote` | As strict. The vote is judged as any other. The citation is not judged here, and never was |
-| `LostCoordinatorTest` sends a write of the first round again | As strict about its subject: the fault, the load and all that is demanded after the fault are the same, the first round must still be acknowledged by the doomed coordinator, and the shards must still finish some attempt. It is weaker in one thing: a `-TRYAGAIN`, or an `-INDOUBT`, from a cluster with no fault no longer fails it, whatever the cause. Only `-TRYAGAIN` is reported to have been seen |
+| `LostCoordinatorTest` sends a write of the first round again | As strict about its subject: the fault, the load and all that is demanded after the fault are the same, the first round must still be acknowledged by the doomed coordinator, and the shards must still finish some attempt. It is weaker in one thing: a `-TRYAGAIN`, or an `-INDOUBT`, from a cluster with no fault no longer fails it, whatever the cause. Only `-TRYAGAIN` is reported to have been seen. Since that review, only a `-TRYAGAIN` from a coordinator that has counted refusals for overload is sent again |
 
 # For B165
 

@@ -44,7 +44,7 @@ class LostCoordinatorTest {
         var survivors =
             new Courier(cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
       load.awaitCommits();
-      beginWrites(doomed, resender);
+      beginWrites(cluster, doomed, resender);
       switch (fate) {
         case KILLED -> cluster.kill(DOOMED);
         case PAUSED -> cluster.pause(DOOMED);
@@ -73,15 +73,21 @@ class LostCoordinatorTest {
    * Returns with one round of writes acknowledged, and the others under way. On a machine too slow
    * for the load the coordinator sheds some, and those of the first round are sent to it again.
    */
-  private static void beginWrites(Client coordinator, Courier resender) throws IOException {
+  private static void beginWrites(TestCluster cluster, Client coordinator, Courier resender)
+      throws IOException {
     for (int round = 0; round < ROUNDS; round++) {
       for (int group = 0; group < GROUPS; group++) {
         coordinator.send(write(group, "round-" + round));
       }
       for (int group = 0; round == 0 && group < GROUPS; group++) {
         Reply reply = coordinator.receive();
-        assertThat(reply.asksAgain() ? resender.call(write(group, "round-0")) : reply)
-            .isEqualTo(COMMITTED);
+        boolean shed =
+            reply instanceof Reply.Failure(String text)
+                && text.startsWith("TRYAGAIN")
+                && cluster.marks("refused: overload", DOOMED)
+                        + cluster.marks("refused: slow shard", DOOMED)
+                    > 0;
+        assertThat(shed ? resender.call(write(group, "round-0")) : reply).isEqualTo(COMMITTED);
       }
     }
     coordinator.receive();
