@@ -18,11 +18,11 @@ the asking at once, but questions that get no answer are repeated up to twelve t
 **A second route.** An independent test of that fix restarted one of three nodes under `MSET`s across 256 shards, and in two of three runs no node answered for over a minute. A new leader, or one that suspects a coordinator, asked about all its attempts at once.
 A shard now asks about one wide attempt at a time, and about the next once that is decided, or after one patrol for every eight fellows that it has asked. `WideAttemptTest.newLeadersAskAboutOneWideAttemptAtATime` fails without that. The first form of that fix always waited, and a second test found that it kept keys locked for up to 78 s on an ordinary cluster of 16 shards (`andAboutTheNextAsSoonAsThatIsDecided`).
 
-**What remains.** With 30 s of the same load, the `SET` had no answer after 21 s, and an `MGET` of three of the keys was next answered after 44 s. With 15 s of load and a heap of 512 MiB, the `SET` was
-answered after 21 s and the `MGET` after 34 s. Each is one run on a busy machine, and neither was profiled.
+**What remains.** With the standard heap and 30 s of the same load, the `SET` was answered after 1 to 7 s in four runs. With a heap of 512 MiB on a busy machine, seven runs ended in other ways: the `SET` was answered after 0, 13 and 21 s, once it had no answer after 22 s,
+twice the node ran out of heap, and once it could not be reached. Under the load about 250 MiB were live, most of them the two million keys of 20,000 waiting reads. What takes the rest once the readers leave was not traced.
 
 **What to try.** From reading the code: a request that waits in the coordinator's `AdmissionQueue` runs even if its connection has closed, and waits for any time as long as the queue moves. So tell the
 coordinator when a connection ends. A client that has closed looks like one that has [half-closed](bug-50-half-close.md) until a reply is written, so its first request would still run.
 A backlog that outlasts the longer wait can also still start the questions.
 
-**Test.** `known-issues/run B126`, which is expected to fail. It has the 30 s of load, and allows 20 s, so a fast machine may pass it.
+**Test.** `known-issues/run B126`, which is expected to fail. It has the 30 s of load and the small heap, and allows 20 s, so a fast machine may pass it.

@@ -26,6 +26,7 @@ confirmed the topology to this start, or all nodes but one that may hold replica
 
 **Why all but one is enough.** Three former members form a quorum only if none of them remembers the move. At most one current member has a damaged disk. So either the
 group has three new nodes, of which two remember, or it kept the damaged one and has two new nodes, which both remember. One of those two answers.
+That needs every member that a move keeps to know of it, which was not so until [B180's fix](bug-180-a-member-that-missed-a-move.md).
 
 **The price.** After a restart of the whole cluster, two absent nodes now keep every shard waiting, where before only their own shards waited. An operator was needed for
 those shards in any case, and `recover` ends both waits. In a cluster of hundreds of nodes this will be the usual outcome of a full power cut. A tolerance that grows with the

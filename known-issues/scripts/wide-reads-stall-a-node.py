@@ -1,6 +1,8 @@
-"""Clients pipeline reads across all 96 shards of a node, and leave. Long afterwards the node serves nobody.
+"""Clients pipeline reads across all 96 shards of a node, and leave. Long afterwards a node with a small heap serves nobody, or has died.
 
 Arguments: [SECONDS], for which to keep asking; 20 by default."""
+import os
+os.environ.setdefault("PIECEWISE_NODE_OPTIONS", "-Xms512m -Xmx512m")
 from transactions import *
 import contextlib
 

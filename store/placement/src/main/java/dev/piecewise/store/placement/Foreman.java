@@ -75,10 +75,13 @@ final class Foreman {
         && moving.to().stream().anyMatch(register.draft()::isRemoved);
   }
 
-  /** A guest may still have a replica from an earlier stay, which its host is about to erase. */
+  /**
+   * A guest may still have a replica from an earlier stay, which its host is about to erase. The
+   * members that stay must know of it too, or one could make a quorum with old disks of the others.
+   */
   private void orderMove(Group group, List<Integer> to, Context context) {
-    if (!to.stream()
-        .allMatch(node -> group.members().contains(node) || roll.isReady(node, group.epoch()))) {
+    if (!group.members().containsAll(to)
+        && !to.stream().allMatch(node -> roll.isReady(node, group.epoch()))) {
       return;
     }
     if (group.id() != Group.DIRECTORY) {

@@ -12,9 +12,10 @@ import java.util.stream.Stream;
  * Shows without the directory that a restarted node's topology is recent, by fetching that of every
  * node which may hold replicas. The directory cannot do this for its own replicas.
  *
- * <p>One node may stay silent. Former replicas can form a quorum only if their group has since
- * gained two other nodes, not counting one whose disk is damaged, and one of those two answers. A
- * sole member is the exception, since one new node is enough to replace it. Its host waits for all.
+ * <p>One node may stay silent. Every member that a move keeps has stored that move. So former
+ * replicas can form a quorum that knows nothing of it only if their group has since gained two
+ * other nodes, not counting one whose disk is damaged, and one of those two answers. A sole member
+ * is the exception, since one new node is enough to replace it. Its host waits for all.
  *
  * <p>That holds only for the nodes that it knows of. So it also waits a little, for a directory
  * that has moved to newer nodes to get in touch.

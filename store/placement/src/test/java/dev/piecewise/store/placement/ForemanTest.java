@@ -3,9 +3,11 @@ package dev.piecewise.store.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.Change;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.Outcome;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -38,6 +40,21 @@ class ForemanTest {
     Group child = register.draft().group(1).orElseThrow();
     assertThat(child.members()).containsExactlyInAnyOrderElementsOf(survivors);
     assertThat(child.task()).contains(split);
+  }
+
+  /** On its own disk it would make a quorum with two old ones, and know of no newcomer. */
+  @Test
+  void aMoveWaitsUntilTheMembersThatItKeepsKnowOfIt() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
+    directory.stuckAt.put(3, directory.chart().epoch());
+
+    long move = directory.ask(new Change.Move(0, List.of(1, 3, 4)));
+    directory.pass(2);
+    assertThat(directory.outcomeOf(move)).isNull();
+
+    directory.stuckAt.clear();
+    directory.pass(2);
+    assertThat(directory.outcomeOf(move)).isEqualTo(new Outcome.Done());
   }
 
   private static Member member(int id) {
