@@ -6,7 +6,7 @@ The three served the old value and confirmed a write. Only one member's disk was
 **Cause.** After a restart, one node may stay silent while the others compare their topologies. [The argument](former-replicas.md) assumed that a member which a move keeps remembers it, unless its disk is damaged. But a move could end without that member.
 The one newcomer was then the only witness, and it was the silent node.
 
-**Fix.** A move that brings in a node is ordered only once all of its future members have stored a topology that shows it. A member that then misses the move still knows of the newcomer, and so waits for its vote.
+**Fix.** A move that brings in a node is ordered only once all of its future members have stored a topology that shows it. A member that then misses the move still knows of the newcomer, and so waits for its vote. A sole member cannot miss a move.
 
 **Test.** `ForemanTest.aMoveWaitsUntilTheMembersThatItKeepsKnowOfIt`.
 

@@ -443,3 +443,8 @@ The four patches are still found by `connection.refines.barriers` or `.overlap`,
 | The patch `old-disks-take-a-shard-back` | The trace alone is weaker, since it no longer fails without the floor. The rule is still guarded: without it, `store.former-replicas.moved-back` never reaches "log below a floor", which fails its test |
 | `iteratingAHashMapIsFineWhenTheOrderDoesNotMatter` | The same assertion on a narrower input. The old input is harmless and is now refused, which is a cost of the fix |
 | The script of B28 | As strict for its purpose |
+
+# For B180
+
+`store.tidy-resharding` makes 12 runs where it made 4, with the same seed, bounds and goals. A move now waits for more reports, and none of the four runs came as far as erasing a replica, so the check was inconclusive. No run had violated anything.
+The patch `move-ordered-before-hosts-are-ready` follows the code, and plants the same condition as before.

@@ -80,8 +80,10 @@ final class Foreman {
    * members that stay must know of it too, or one could make a quorum with old disks of the others.
    */
   private void orderMove(Group group, List<Integer> to, Context context) {
-    if (!group.members().containsAll(to)
-        && !to.stream().allMatch(node -> roll.isReady(node, group.epoch()))) {
+    boolean mayBeMissed = group.members().size() > 1 && !group.members().containsAll(to);
+    if (!to.stream()
+        .filter(node -> mayBeMissed || !group.members().contains(node))
+        .allMatch(node -> roll.isReady(node, group.epoch()))) {
       return;
     }
     if (group.id() != Group.DIRECTORY) {

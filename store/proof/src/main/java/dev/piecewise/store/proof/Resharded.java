@@ -70,7 +70,7 @@ final class Resharded {
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
-        progress("store.tidy-resharding").search(Search.deep(STORM, 4, 4_000)),
+        progress("store.tidy-resharding").search(Search.deep(STORM, 12, 4_000)),
         withInvariants(progress("whole.resharding-progress"))
             .reachesMark("shard split", "shard moved")
             .search(Search.deep(STORM, 12, 5_000))
