@@ -86,12 +86,13 @@ class RestoreTest {
       }
       assertThat(cluster.run("status").out()).contains("the disks are from different moments");
 
+      // A key of shard 0 that no attempt in doubt holds.
       try (var watcher = cluster.connect(0)) {
-        assertThat(insist(watcher, "WATCH", ON_SHARD_0)).isEqualTo(new Reply.Status("OK"));
+        assertThat(insist(watcher, "WATCH", "{b}free")).isEqualTo(new Reply.Status("OK"));
         assertThat(recover(cluster).out())
             .contains("Shard 1 restarts", "half applied, since shards [0] have lost their parts");
         watcher.call("MULTI");
-        watcher.call("SET", ON_SHARD_0, "unprotected");
+        watcher.call("SET", "{b}free", "unprotected");
         assertThat(watcher.call("EXEC")).matches(it -> it instanceof Reply.Nil || it.asksAgain());
       }
       cluster.killAll();
