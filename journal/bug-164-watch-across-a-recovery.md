@@ -21,3 +21,5 @@ A split that is made again gives its child a new name too, since an earlier chil
 **Review.** An independent test broke the first fix with a shard whose disks had all gone back in place. It served by itself, so `recover` named its loss but did not restart it, and its mask stayed. `recover` now has such a shard log a new name
 before it goes on (`aLossThatAnOperatorNamesEndsWatchesForGood`, and the end of `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord`). Until `recover` is run, or if no other shard cites the lost write, nothing shows that loss:
 see [B23](bug-23-copies-of-running-nodes.md).
+A second test split that shard before `recover`, and its child kept the old mask. In that scene every shard now logs the new name (`RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`), so every earlier watch ends.
+`recover` then names only the parent's slots, and does not list the half-applied transaction. Its output says that it cannot know about keys which a split has since put on different shards.

@@ -62,7 +62,8 @@ One finding stops all the checks of a suite. To read a suite takes up to 1.7 s o
 - Other designs were only weighed. A second JVM agrees on a set of two half of the time. To rewrite classes as they load needs an agent in every process that runs a check, and would still try only two orders.
 
 **Review.** An independent test tried 39 small suites, and got four past the scan. Three are now refused, and are in `SetOrderTest`: a `ConcurrentMap` or an `AbstractSet` of enums inside another map, and a record with a final `hashCode` of its own.
-It also found that `check --time` overran by the time that the suites took to read. That now counts, though the searches are always left half of the time.
+A second test added a `KeySetView`, and a set that is held as a `Serializable`, and both are refused now.
+The first also found that `check --time` overran by the time that the suites took to read. That now counts, though the searches are always left half of the time.
 
 **Left.** `known-issues/run B28` shows the first of these.
 

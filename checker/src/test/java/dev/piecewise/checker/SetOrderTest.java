@@ -11,6 +11,7 @@ import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.io.Serializable;
 import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -384,6 +385,25 @@ class SetOrderTest {
     }
   }
 
+  static final class InAViewOfKeys extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<String, ConcurrentHashMap.KeySetView<Name, Boolean>> all = new TreeMap<>();
+      all.put("a", ConcurrentHashMap.newKeySet());
+      all.get("a").addAll(List.of(Name.values()));
+      seen = all.get("a").iterator().next();
+    }
+  }
+
+  static final class BehindAMarker extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<String, Serializable> all = new TreeMap<>();
+      all.put("a", new HashSet<>(List.of(Name.values())));
+      seen = ((Set<?>) all.get("a")).iterator().next();
+    }
+  }
+
   record Spelled(String name) {
     @Override
     public final boolean equals(Object other) {
@@ -435,6 +455,8 @@ class SetOrderTest {
     return forEach(
         List.of(
             AtOnce::new,
+            InAViewOfKeys::new,
+            BehindAMarker::new,
             InAConcurrentMap::new,
             InAnAbstractSet::new,
             ByAHashOfItsOwn::new,

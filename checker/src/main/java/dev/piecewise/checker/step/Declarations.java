@@ -37,8 +37,10 @@ final class Declarations {
 
   private static final Pattern MAY_BE_HASHED =
       Pattern.compile(
-          "java/(util/(concurrent/)?(Abstract|Concurrent|Weak|Identity)?((Hash)?(Set|Map)|Collection|Hashtable|Dictionary)|lang/Iterable)");
+          "java/(util/(concurrent/)?(Abstract|Concurrent|Weak|Identity)?((Hash)?(Set|Map)(\\$KeySetView)?|Collection|Hashtable|Dictionary)|lang/Iterable)");
 
+  private static final Pattern MAY_BE_ANYTHING =
+      Pattern.compile("java/(lang/(Object|Cloneable)|io/Serializable)");
   private static final Signature ANYTHING = Signature.parseFrom("Ljava/lang/Object;");
 
   private final Function<String, Optional<ClassModel>> classes;
@@ -98,7 +100,7 @@ final class Declarations {
 
   private boolean isSteady(Signature type) {
     return type instanceof ClassTypeSig named
-        && !type.equals(ANYTHING)
+        && !MAY_BE_ANYTHING.matcher(nameOf(named)).matches()
         && (!mayBeHashed(type) || hasSteadyKeys(type))
         && (!nameOf(named).startsWith("java/")
             || argumentsOf(type).stream().allMatch(this::isSteady));

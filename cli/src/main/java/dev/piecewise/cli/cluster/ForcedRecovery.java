@@ -386,10 +386,14 @@ final class ForcedRecovery {
     }
   }
 
-  /** A shard that has lost writes and still serves is not forced, but must end its old watches. */
+  /**
+   * A shard that has lost writes and still serves is not forced, but must end its old watches. It
+   * may have been split since, so all shards do.
+   */
   private boolean haveNotedTheirLoss(List<SurvivingReplicas> all) {
+    boolean anyServes = all.stream().anyMatch(it -> it.missed() && it.isServing());
     return all.stream()
-        .filter(SurvivingReplicas::missed)
+        .filter(it -> anyServes && it.group().group() != Group.DIRECTORY)
         .flatMap(shard -> shard.logs().stream().filter(ReplicaLog::leading))
         .map(log -> call(log.node(), List.of("LOSS", log.group(), name), Stored.LastLoss.class))
         .filter(noted -> noted.name() != name)

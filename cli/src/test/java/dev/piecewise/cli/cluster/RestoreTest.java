@@ -64,21 +64,7 @@ class RestoreTest {
   @Test
   void disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord() throws Exception {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
-      cluster.run("move", 0, "--to", "0,1,2").succeeds();
-      cluster.run("move", 1, "--to", "3,4,5").succeeds();
-      setBoth(cluster, "before");
-      backUp(cluster, "before", List.of(0, 1, 2));
-      startAll(cluster);
-      setBoth(cluster, "after");
-      cluster.killAll();
-      startAll(cluster);
-      cluster.killAll();
-      for (int node : List.of(0, 1, 2)) {
-        Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
-      }
-      IntStream.range(0, 6).forEach(cluster::start);
-
-      cluster.await("shard 0 serves", it -> it.shards().getFirst().leader() != null);
+      putBackShardZeroAlone(cluster);
       try (var client = cluster.connect(0)) {
         for (Instant end = Instant.now().plusSeconds(5); Instant.now().isBefore(end); ) {
           assertThat(client.call("MGET", ON_SHARD_0, ON_SHARD_1)).matches(Reply::asksAgain);
@@ -98,6 +84,40 @@ class RestoreTest {
       cluster.killAll();
       startAll(cluster);
     }
+  }
+
+  @Test
+  void noWatchOutlivesThatLossInAShardThatIsSplitOffSince() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      putBackShardZeroAlone(cluster);
+      cluster.run("split", 0, "--at", 1).succeeds();
+
+      try (var watcher = cluster.connect(0)) {
+        assertThat(insist(watcher, "WATCH", "{b}free")).isEqualTo(new Reply.Status("OK"));
+        recover(cluster);
+        watcher.call("MULTI");
+        watcher.call("SET", "{b}free", "unprotected");
+        assertThat(watcher.call("EXEC")).matches(it -> it instanceof Reply.Nil || it.asksAgain());
+      }
+    }
+  }
+
+  private void putBackShardZeroAlone(TestCluster cluster) throws Exception {
+    cluster.run("move", 0, "--to", "0,1,2").succeeds();
+    cluster.run("move", 1, "--to", "3,4,5").succeeds();
+    setBoth(cluster, "before");
+    backUp(cluster, "before", List.of(0, 1, 2));
+    startAll(cluster);
+    setBoth(cluster, "after");
+    cluster.killAll();
+    startAll(cluster);
+    cluster.killAll();
+    for (int node : List.of(0, 1, 2)) {
+      Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
+    }
+    IntStream.range(0, 6).forEach(cluster::start);
+
+    cluster.await("shard 0 serves", it -> it.shards().getFirst().leader() != null);
   }
 
   /** The second transaction waits for the first, so that one's decision is in both logs. */
