@@ -9,3 +9,5 @@
 **Test.** The trace `followers-forget-what-the-leader-has-not-synced`, with its patch.
 
 **Cost.** None that we could see.
+
+**Review.** An independent review only read this fix, and saw no fault.

@@ -13,3 +13,5 @@ but only those that have been accepted.
 3 s and 0 s after the readers had gone. In the first, which was sampled every 2 s, at most 127 connections waited in the kernel.
 
 **Cost.** A crowd's requests reach the node's queues sooner, so more of them are in memory at once, within the same limits. Turns under that load grew from about 50 ms to about 250 ms.
+
+**Review.** An independent review only read this fix, and saw no fault.

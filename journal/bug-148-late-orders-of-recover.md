@@ -12,3 +12,5 @@ and no longer because it has sent the order.
 **Tests.** `LateOrderTest`. Three of its six cases fail if the replica does not compare.
 
 **Cost.** `PIECEWISE RECOVER FORCE` and `SALVAGE` take two more words. `recover` announces each restart before it orders it, so it also announces one that is then ignored.
+
+**Review.** Both scenes now pass. An independent test continued a suspended `recover` in six disasters during splits and moves, and ran two side by side in three more. Each ended, and no later write was lost. It did not try a late salvage.

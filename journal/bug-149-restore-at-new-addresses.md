@@ -10,3 +10,5 @@ An independent test of the operator's tools found it.
 **Test.** `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord`, on real processes.
 
 **Cost.** During an outage of the directory, a node whose description is out of date gives a verb the old address of a node that has moved. Connect to a node with a current description then.
+
+**Review.** An independent test reran the script with a joined node, which passes, and tried nothing more.

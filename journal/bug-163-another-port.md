@@ -9,3 +9,5 @@
 **Test.** `MovedPeerTest.aLocalClusterResumesOnAnotherPort`.
 
 **Cost.** A clone of a whole disk that runs on the same machine, at the same loopback host and another port, passes for the original. Copied files are noticed as before.
+
+**Review.** An independent test changed the port twice on a cluster that had grown and been recovered, and found no fault.

@@ -9,3 +9,5 @@
 **Test.** `FrontDoorTest.inputAfterNoiseDoesNotCostTheRepliesBeforeIt`.
 
 **Cost.** A client that does not close after `QUIT` or a protocol error keeps its place among the node's clients for 5 s. One that is still sending after that is reset as before.
+
+**Review.** An independent test tried 72 mixes of bad lines, `QUIT`, further input, late readers and half-closes. Every reply arrived.

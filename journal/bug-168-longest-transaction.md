@@ -9,3 +9,5 @@
 **Test.** `FrontDoorTest.aTransactionMayHaveTheMostOperationsOfTheLongestKind`.
 
 **Cost.** None.
+
+**Review.** An independent test tried both sides of the limit, and other oversized commands. It found no fault.

@@ -10,3 +10,5 @@ An independent test of the operator's tools found it.
 **Test.** `LoadingTest.aSecondLoadLeavesTheFirstAlone`.
 
 **Cost.** None.
+
+**Review.** The script now passes. An independent test raced two loads with the first paused, killed or running, and exactly one founded the folder each time, with every sampled key.

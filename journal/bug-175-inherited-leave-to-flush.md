@@ -9,3 +9,5 @@
 **Test.** `JoinedTuningTest`.
 
 **Cost.** None.
+
+**Review.** An independent test reran the script, and restarted a joined node with and without its own flag. It found no fault.

@@ -10,3 +10,5 @@ So a cluster that has grown from one node and shrunk to one again is `healthy`. 
 
 **`add` failed after a restore** of a local cluster that had grown since the backup, because `cluster.json` still listed the later node. The procedure left the description out of the backup, and `docs/running.md` now includes it.
 The reviewer saw that this avoids the fault. No code changed, and there is no test.
+
+**Review.** An independent test found the first two correct. The wait for the lock ignores `--timeout`, and lasted two minutes in its run.

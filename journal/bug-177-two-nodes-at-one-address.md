@@ -10,3 +10,5 @@ An independent test of the operator's tools found it.
 **Test.** `ClusterConfigTest.aNodeMayTakeTheAddressOfOneThatIsNotYetRemoved`.
 
 **Cost.** Until the dead node is removed, `status` shows a made-up peer address for one of the two.
+
+**Review.** The script now passes, and an independent test also joined a node and split a shard in that state. By reading, if the later of the two nodes is the live one and rejoins on an empty disk, it is given the dead one's id. That was not tried.

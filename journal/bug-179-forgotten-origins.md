@@ -10,3 +10,5 @@ An independent test of the core found it.
 **Test.** `RestoredDisksTest.anEmptyDiskIsRefilledFromASnapshotWhoseOriginsTheLeaderHasForgotten`.
 
 **Cost.** None. If the follower restarts or the leader changes before it has reached a remembered origin, it is emptied and copies again.
+
+**Review.** An independent test reran the script, which passes. It did not reach a refill that is interrupted while the origins are forgotten.
