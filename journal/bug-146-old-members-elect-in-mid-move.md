@@ -21,3 +21,4 @@ A confirmed write was lost for good. Both cases of `norDoesAMemberThatKeptRunnin
 It broke that fix by a second route too, in which the candidate's own topology was from before the move. That is why the voters name the nodes. A test of the second fix then found that two newcomers with equally long logs
 each waited for the other's vote, after a plain power cut. Guests are now ranked by their ids (`ofTwoGuestsWithTheLongestLogOneGivesWay`, which failed before).
 That test also found two scenes in which `status` did not name the node to wait for. It now names every newcomer that is silent, or whose disk hangs.
+A third test saw a tie end within about a second, and followed both cures.

@@ -9,3 +9,5 @@
 **Test.** `VerbsTest.locateRefusesAKeyThatTheLocaleHasGarbled`. On a cluster, the first case is now refused, and gives 5735 under `LC_ALL=C.UTF-8`.
 
 **Cost.** A key that really contains U+FFFD is refused too, since the two cannot be told apart.
+
+**Review.** An independent test tried both locales, and found no fault.

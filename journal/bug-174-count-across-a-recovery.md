@@ -9,3 +9,5 @@
 **Test.** `CoordinatorTest.aCountDuringWhichARecoveryUndoesASplitIsRefused`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix. Nobody has staged the undone split on real processes.

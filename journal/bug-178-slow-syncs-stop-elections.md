@@ -14,3 +14,4 @@ so the voter entered the term without voting, and then ignored the request. Noth
 
 **Review.** An independent test found that elections ended with syncs of 600 and 1,000 ms, and lost none of 425 writes, but in two of four runs did not end with 1,500 ms. The longest wait was shorter than two such syncs, and is now four times as long
 (`aCandidateThatKeepsFailingAllowsForTwoVerySlowSyncs`).
+A second test then saw a new leader after 13, 20 and 36 s, with syncs of 1.5, 2.5 and 3.5 s.

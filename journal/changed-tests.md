@@ -448,3 +448,17 @@ The four patches are still found by `connection.refines.barriers` or `.overlap`,
 
 `store.tidy-resharding` makes 12 runs where it made 4, with the same seed, bounds and goals. A move now waits for more reports, and none of the four runs came as far as erasing a replica, so the check was inconclusive. No run had violated anything.
 The patch `move-ordered-before-hosts-are-ready` follows the code, and plants the same condition as before.
+
+# A last independent review of those changes
+
+It judged by reading, and planted no bugs.
+
+| Change | Judgement |
+|---|---|
+| For B165: the mark "slow batch", the settings, the check `.one-slot`, `FrontDoorTest` and five patches | As strict |
+| `redisCliLoadsInBulk` | Slightly weaker, so the old workload is back |
+| `LostCoordinatorTest` | Slightly weaker than at first. One counted refusal excuses any later `-TRYAGAIN` of the first round |
+| `WideAttemptTest` | As strict about the timed pacing. It demands one attempt at a time only while the links are cut |
+| The audit's `Change.move`, and `ShardModel.mayThin` | Each is stricter than its last form, and still looser than at 09008ed6 in the ways that are described above |
+| The patches `suspect-votes` and `half-a-log-passes-for-whole` | As strict |
+| The assertion "shards are never joined" | Rightly removed, since [it was false](bug-174-count-across-a-recovery.md). But a wrong span without a recovery is now a silent `-TRYAGAIN`, which no check forbids |

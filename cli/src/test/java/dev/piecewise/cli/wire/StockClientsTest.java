@@ -103,9 +103,7 @@ class StockClientsTest {
   @Test
   void redisCliLoadsInBulk() throws Exception {
     var sets = new StringBuilder();
-    // Each change of slot costs a commit.
-    IntStream.range(0, 20_000)
-        .forEach(key -> sets.append("SET {%d}key%d v\r\n".formatted(key / 20, key)));
+    IntStream.range(0, 20_000).forEach(key -> sets.append("SET key").append(key).append(" v\r\n"));
     assertThat(redisCli(sets.toString(), "--pipe")).contains("errors: 0, replies: 20000");
     assertThat(redisCli("", "DBSIZE")).isEqualTo("20000\n");
   }
