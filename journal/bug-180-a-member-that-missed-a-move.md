@@ -11,3 +11,7 @@ The one newcomer was then the only witness, and it was the silent node.
 **Test.** `ForemanTest.aMoveWaitsUntilTheMembersThatItKeepsKnowOfIt`.
 
 **Cost.** Such a move does not begin while a member that it keeps is away. It goes on when that member is back, or is aimed anew once it is taken for dead.
+So `drain` of a dead node waits for `--repair-after` if an earlier move keeps that node, and `status` does not say why. A new leader of the directory must hear from those members again.
+
+**Review.** An independent test found that the first scene is closed, and broke the fix by a nearby one. The member that knew of the move kept running, and only restarted voters named the newcomer, so the old disks elected a leader with its vote.
+Every voter now names the nodes that it lists, and a leader also goes by its own topology. The last two cases of `GuestElectionTest.norDoesAMemberThatKeptRunningMakeAQuorumWithThem` failed before. Nobody has tried to break this repair.

@@ -462,3 +462,6 @@ It judged by reading, and planted no bugs.
 | The audit's `Change.move`, and `ShardModel.mayThin` | Each is stricter than its last form, and still looser than at 09008ed6 in the ways that are described above |
 | The patches `suspect-votes` and `half-a-log-passes-for-whole` | As strict |
 | The assertion "shards are never joined" | Rightly removed, since [it was false](bug-174-count-across-a-recovery.md). But a wrong span without a recovery is now a silent `-TRYAGAIN`, which no check forbids |
+
+The same kind of review found the changes for B180 as strict, and also that B126's script now has a heap of 512 MiB, on which it shows. It no longer covers the standard heap.
+Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.

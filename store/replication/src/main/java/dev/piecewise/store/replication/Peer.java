@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A leader's view of another replica: which start of it answers, and whether its word counts. */
 final class Peer {
@@ -98,7 +99,8 @@ final class Peer {
     return witness != null
         && !voted
         && !isTrusted()
-        && !witness.hosts().stream().allMatch(log.members()::includes);
+        && !Stream.concat(witness.hosts().stream(), self.hosts().stream())
+            .allMatch(log.members()::includes);
   }
 
   void meetVoter(Witness voter, Disk disk) {

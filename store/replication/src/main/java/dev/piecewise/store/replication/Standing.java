@@ -84,7 +84,7 @@ final class Standing {
         floor,
         log.place(),
         origin,
-        epoch == Registration.NO_EPOCH ? hosts() : List.of());
+        hosts());
   }
 
   /** Once it has been cleared, its log holds all that its client held. */

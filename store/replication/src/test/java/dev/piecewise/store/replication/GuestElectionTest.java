@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three real replicas, driven by hand through elections. */
 class GuestElectionTest {
@@ -80,15 +80,16 @@ class GuestElectionTest {
     assertThat(nodes).filteredOn(it -> it.replica.status().elected()).containsExactly(newcomer);
   }
 
-  /** The move may have ended without the first member, which has not even heard of it. */
+  /** The move may have ended without the first member, and only one of the two has heard of it. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesAMemberThatKeptRunningMakeAQuorumWithThem(boolean stillLeads) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void norDoesAMemberThatKeptRunningMakeAQuorumWithThem(boolean stillLeads, boolean itAloneKnows) {
+    List<Integer> unmoved = List.of(0, 1);
     List<Node> members = foundOnTwo();
     Node awake = members.getFirst();
     Node restarted = members.getLast();
     nodes.getLast().hears = 0;
-    awake.take(new Log.Listed(0, List.of(0, 1)));
+    awake.take(new Log.Listed(0, itAloneKnows ? ALL : unmoved));
     if (!stillLeads) {
       restarted.hears = 0;
       beat(10);
@@ -96,7 +97,7 @@ class GuestElectionTest {
     }
 
     restarted.boot();
-    restarted.take(new Log.Listed(0, ALL));
+    restarted.take(new Log.Listed(0, itAloneKnows ? unmoved : ALL));
     for (int round = 0; round < 10; round++) {
       beat(1);
       members.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
@@ -104,7 +105,7 @@ class GuestElectionTest {
     assertThat(restarted.replica.status().trusted()).isFalse();
 
     nodes.getLast().hears = Integer.MAX_VALUE;
-    awake.take(new Log.Listed(0, ALL));
+    members.forEach(node -> node.take(new Log.Listed(0, ALL)));
     holdElections(nodes);
     beat(3);
     assertThat(restarted.replica.status().trusted()).isTrue();
