@@ -26,7 +26,7 @@ Under transfers on six nodes, each node was paused, copied and resumed in turn, 
 Four power cuts, one old disk and one disk of an abandoned history all ended unattended and exact. An eleventh set, taken during a split on an overloaded machine, gave no answer in time, though no shard was `uncorroborated`. Its balances were not read.
 
 **Cost.** Folders are in format 6. Each vote is about 35 bytes longer, and each decision as much for each part. After a restart of all, a shard waits for one replica of each shard that it has
-shared a transaction with, where it used to need only its own nodes and the topology. So one node that stays down beside one old disk can stop shards that are on neither. The cost in speed was not measured.
+shared a transaction with, where it used to need only its own nodes and the topology. So one node that stays down beside one old disk can stop shards that are on neither. [The ledger](cost-of-the-fixes.md) has been timed only with all fixes together.
 
 **Limits.**
 

@@ -11,3 +11,18 @@ three runs of each commit in turn. The table has the median and the range, and e
 | Runs within all the limits | 1 | 0 |
 
 About 7% more is written. The CPU shows no clear change. The p99 was 6 to 11 ms longer in each pair of runs, though the ranges overlap. Higher rates and 100 million accounts were not measured again.
+
+## With the later fixes
+
+The same command, on the same kind of machine, again with three runs of each commit in turn. Every audit passed.
+
+| | faa236d | ca06412 |
+|---|---|---|
+| CPU for a commit, µs | 1,163 (1,153–1,178) | 1,320 (1,300–1,350) |
+| Bytes written for a commit | 8,056 (7,757–8,188) | 10,653 (10,152–10,757) |
+| Median wait of all requests, ms | 8.9 (8.7–9.3) | 12.4 (12.3–12.5) |
+| p99 of all requests, ms | 52 (31–70) | 43 (41–68) |
+| Runs within all the limits | 1 | 0 |
+
+A commit now takes 13% more CPU and writes 32% more, and the median wait is 3.5 ms longer. The p99 shows no clear change. [B23's citations](bug-23-copies-of-running-nodes.md) are the likely cause of most of that, but the fixes were not timed one by one.
+One later change adds a few bytes to each answer of a replica, and was not timed. The ledger does not show the largest cost: [a pipeline of plain writes](bug-165-a-pipeline-ties-shards-together.md) to many slots is now up to 60 times slower.
