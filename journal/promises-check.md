@@ -334,3 +334,49 @@ B126, which bears on P49, did not show in two runs. That does not prove it fixed
 
 **Not exercised:** P72, `test` in P66, and the tutorial in P77. P51, P56, P57 and the rest of P66 to P77 had only one or two trials each, and P67 and P68 only on a sound store. P12 is shown to mean synced, but not strictly synced twice.
 The new faults were not tried on a commit that has their bugs, so it is not known how often they would draw them out. They do not meet wrong clocks, and nothing aims at the exact moments of B18, B140 and B141.
+
+## The frozen list, after the fixes to B146 to B179
+
+An independent review held 2f45ff08 to the same 77 promises, with the same clients and an unchanged judge. Each node was its own process, on eight cores of a busy machine, with two runs at a time.
+**The recorded runs, of 2.8 million requests, found no new bug. The five known issues that were tried still break promises, and P65 is unmet.** Every fault reached its precondition and healed, and no run was repeated.
+
+It ran all 23 faults of the last section, and added nine:
+
+- **Two have slow syncs**, of 200 and 600 ms (B178). A leader is killed and stays down, and later all nodes are killed. Every shard took a write again within 2.7 s and 6.5 s of a leader's death.
+- **Three strike a move** (B146). In one, members, newcomers or all nodes restart at random moments of four moves. In the other two, the old members go back in place to the start of the move and are cut off from the new ones, with or without one that kept running.
+- **Two concern `recover`.** One is suspended among its orders, and goes on after a second has succeeded, while its chosen node is cut off (B148). In the other, clients hold watches across a real loss (B164).
+- **One takes a shard's majority away** beside plain pipelines and a hundred clients that scan (B165, B171). It also tries the edges of the wire behind B166 to B168.
+- **One restarts all nodes of 256 shards** that cite each other (B147). They were healthy after 7.5 s.
+
+Every run was at 2f45ff08, and every run that takes a seed had 32786.
+
+| Run | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|
+| Default acts | 1,191,833 | 205,189 | Held, with 54 promises exercised |
+| All twelve faults of disks | 453,311 | 55,666 | Held |
+| Ten power cuts of all nodes | 7,923 transfers | 6,937 | Held |
+| `recover`: plain, with nodes that wake, interrupted, and in a split | 91,823 | 10,451 | Held |
+| `recover`: two folders, two tables, a copy, and no survivor | 85,322 | 10,768 | Held |
+| `recover`: every log, one node lost, a lag of 50 s, and four topologies | 103,408 | 11,849 | Held. After the lag it listed 6,703 transactions as `UNCERTAIN`, and 2 as `GUESSED` |
+| A restore from copies, the snapshots, the moves and the crowd | 135,124 | 18,193 | Held |
+| A restore in place, three topologies, the leaders and the hung disk | 123,017 | 18,156 | Held |
+| The splits, the pause and the spare | 170,038 | 23,274 | Held |
+| New: the suspended `recover`, syncs of 200 ms, and restarts in mid-move | 122,887 | 14,425 | Held. The suspended command announced 15 more restarts, and no write was lost |
+| New: three old members, the watches, and the shard that is down | 130,314 | 14,352 | Held |
+| New: old members beside one that runs, syncs of 600 ms, and 256 shards | 193,315 | 9,673 | Held |
+| Single trials of P51, P57, P59 and P65 | | | **P65 was unmet.** The others held |
+| `known-issues/run B7 B16 B19 B26 B28` | | | **All five showed their bugs** |
+
+**Broken promises.**
+
+- **P1, P3, P7 and P8** are broken by B19 and B26, in which old disks served an old value and confirmed a write that the cluster never got.
+- **P21 and P23** are broken by B7, in which a resend with a new deadline was applied twice.
+- **P34** is broken by B16, which left a shard unavailable.
+- **P70** is broken by B28, in which the order of a set decided a verdict.
+- **P65 is unmet.** Its seven commands, `backup`, `restore`, `up --secure` and the `http` address do not exist.
+
+There was no time for the scripts of B135, B73, B48, B70 and B126. They are still open, so P38, P40 and P49 cannot be called kept either.
+
+**Not exercised:** P56, P66 to P69, and P71 to P77. P70 was tried only by the script of B28. P12 is shown to mean synced, but not strictly synced twice, and the control with syncs that do nothing was not repeated.
+For most promises from P41 on, only some parts were tried. The nine new faults were each run once, and not on a commit that has their bugs, so it is not known how often they would draw them out. None of the 32 added faults met overload or wrong clocks.
+Nothing was aimed at B149, B150, B163, B169, B170, B172 to B177, or B179.
