@@ -48,7 +48,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
 | B21 | [The last copy of a shard erased itself](bug-21-last-copy-is-erased.md) | Fixed |
 | B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
-| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Fixed |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Partly fixed |
 | B24 | [Replaced processes that came back decided differently](bug-24-replaced-processes.md) | Fixed as far as is possible |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed as far as is possible |

@@ -1,6 +1,6 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: fixed.** An independent review found it at faa236d.
+**State: fixed if the shards restart together, and open if one of them keeps running.** An independent review found it at faa236d.
 
 **How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
 balances of 100 and 100 had become 100 and 130.
@@ -34,6 +34,10 @@ shared a transaction with, where it used to need only its own nodes and the topo
 - A shard that keeps a trusted majority asks nothing. If another shard's disks all go back meanwhile, it stops only at its next restart of all, unless later citations have replaced that one.
 - Once the cited shard has gone on and has forgotten the entries before its origin, only the position is compared, not the term.
 - Citations are outside the models, whose faults never put back most of a group's disks. The checks run without them, and `conform` takes them off the messages.
+
+**The test of the remainder.** `known-issues/run B23` runs [one-shard-goes-back.py](../known-issues/scripts/one-shard-goes-back.py), which is expected to fail. It read balances of 100 and 130, and its control passes.
+
+**The fix left to try.** A vote already names its shard's origin. A shard that hears of a new origin could have its own citation of that shard corroborated first, and a coordinator could hold a read across the two until then. That was not tried.
 
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
 with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the
