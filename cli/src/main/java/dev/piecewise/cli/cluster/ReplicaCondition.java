@@ -21,7 +21,7 @@ public enum ReplicaCondition {
   NO_LOG("without a log"),
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
-  UNCORROBORATED("on a log that depends on a write which another shard has not shown to have"),
+  UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),

@@ -21,9 +21,17 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
     this(group, logs, false);
   }
 
-  /** The shards that must corroborate its best log before that can be elected. */
+  /**
+   * The shards that must corroborate its best log before that can be elected. Its own is among them
+   * if others may depend on more, which only its candidate knows.
+   */
   List<Integer> awaited() {
-    return isServing() ? List.of() : best().map(ReplicaLog::uncorroborated).orElse(List.of());
+    if (isServing()) {
+      return List.of();
+    }
+    return logs.stream().anyMatch(log -> log.uncorroborated().contains(group.group()))
+        ? List.of(group.group())
+        : best().map(ReplicaLog::uncorroborated).orElse(List.of());
   }
 
   boolean isServing() {

@@ -102,6 +102,46 @@ class RestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoDisksThatGoBackWhileTheOtherShardKeepsRunning(boolean paused) throws Exception {
+    List<Integer> first = List.of(0, 1, 2);
+    List<Integer> second = List.of(3, 4, 5);
+    try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      setBoth(cluster, "before");
+      backUp(cluster, "before", first);
+      startAll(cluster);
+      setBoth(cluster, "after");
+      first.forEach(cluster::kill);
+      for (int node : first) {
+        Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
+      }
+      if (paused) {
+        second.forEach(cluster::pause);
+      }
+      first.forEach(cluster::start);
+      assertRefuses(cluster, ON_SHARD_0);
+      if (paused) {
+        second.forEach(cluster::resume);
+        assertRefuses(cluster, ON_SHARD_0);
+      }
+      assertThat(cluster.run("status").out()).contains("the disks are from different moments");
+      assertThat(recover(cluster).out()).contains("Shard 0 restarts", "latest writes may be lost");
+      cluster.killAll();
+      startAll(cluster);
+    }
+  }
+
+  private static void assertRefuses(TestCluster cluster, String key) throws IOException {
+    try (var client = cluster.connect(0)) {
+      for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+        assertThat(client.call("GET", key)).matches(Reply::asksAgain);
+      }
+    }
+  }
+
   private void putBackShardZeroAlone(TestCluster cluster) throws Exception {
     cluster.run("move", 0, "--to", "0,1,2").succeeds();
     cluster.run("move", 1, "--to", "3,4,5").succeeds();

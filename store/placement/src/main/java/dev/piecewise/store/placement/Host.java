@@ -87,6 +87,7 @@ public final class Host implements Machine<Object> {
   private final PlacementSettings settings;
   private final Tenants tenants = new Tenants();
   private final Corroboration corroboration = new Corroboration();
+  private final Canvassing canvassing = new Canvassing();
 
   private Chart chart = Chart.NONE;
   private long durable = Chart.NONE.epoch();
@@ -199,7 +200,10 @@ public final class Host implements Machine<Object> {
           stopWaitingFor(List.of(reply.node()), context);
         }
       }
-      case Post.NodesLost(List<Integer> nodes) -> stopWaitingFor(nodes, context);
+      case Post.NodesLost(List<Integer> nodes) -> {
+        canvassing.stopWaitingFor(nodes);
+        stopWaitingFor(nodes, context);
+      }
       case Post.ReplaceDirectory(long epoch, List<Integer> members)
           when epoch == chart.epoch()
               && members.stream().allMatch(id -> chart.member(id).isPresent()) -> {
@@ -230,8 +234,17 @@ public final class Host implements Machine<Object> {
               new Log.Corroborate(origin, node));
         }
       }
+      case Tenancy.Resuming(Citation end) -> canvassing.await(end, chart, context);
+      case Post.Objections objections -> canvassing.hear(objections);
+      case Post.Canvass(List<Citation> ends, int node, long round) -> {
+        var question = new Log.Canvass(ends, node, round);
+        for (int group : tenants.staying()) {
+          context.send(Log.REPLICA.at(context.self().node(), Group.nameOf(group)), question);
+        }
+      }
       case Tenancy.Left(int group) -> {
         corroboration.forget(group);
+        canvassing.forget(group);
         tenants.left(group, chart, context);
         settle(context);
         report(context);
@@ -246,6 +259,7 @@ public final class Host implements Machine<Object> {
       case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, chart));
       case Stored _, Tick _ when replaced -> {}
       case Corroboration.Round() -> corroboration.round(chart, context);
+      case Canvassing.Count() -> canvassing.count(chart, context);
       case Stored(long epoch) -> {
         durable = epoch;
         settle(context);

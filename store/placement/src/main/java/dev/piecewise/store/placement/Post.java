@@ -93,7 +93,22 @@ public final class Post {
   /** The answer of that shard's member on a node. */
   public record Holds(Citation place, int node) implements ToHost {}
 
-  /** From an operator: these nodes are lost for good, so a {@link TopologySync} need not wait. */
+  /** From a host, for every replica of a shard on the receiver. See {@code Log.Canvass}. */
+  public record Canvass(List<Citation> ends, int node, long round) implements ToHost {
+    public Canvass {
+      ends = List.copyOf(ends);
+    }
+  }
+
+  /** The answer of one shard's replica on a node. */
+  public record Objections(List<Integer> against, boolean trusted, int shard, int node, long round)
+      implements ToHost {
+    public Objections {
+      against = List.copyOf(against);
+    }
+  }
+
+  /** From an operator: these nodes are lost for good, so their answers are not awaited. */
   public record NodesLost(List<Integer> nodes) implements ToHost {
     public NodesLost {
       nodes = List.copyOf(nodes);

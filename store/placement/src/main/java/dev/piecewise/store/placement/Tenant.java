@@ -55,6 +55,12 @@ public final class Tenant implements Machine<Object> {
           tellHost(new Tenancy.Uncorroborated(groupOf(context), cited), context);
       case Log.Holds(var place, int asker) ->
           context.send(Post.HOST.at(asker), new Post.Holds(place, context.self().node()));
+      case Log.Resuming(var end) -> tellHost(new Tenancy.Resuming(end), context);
+      case Log.Objections(var against, boolean trusted, int asker, long round) ->
+          context.send(
+              Post.HOST.at(asker),
+              new Post.Objections(
+                  against, trusted, groupOf(context), context.self().node(), round));
       case Log.Resumed(List<Origin> origins) -> {
         if (!isShard(context) && !leaving) {
           context.send(context.self(Post.DIRECTORY), new Post.Resumed(origins));

@@ -26,8 +26,10 @@ class HostTest {
   private static final int SELF = 1;
   private static final int REMOVED = 2;
   private static final Citation PLACE = new Citation(0, 1, 1, 1, 1);
+  private static final Citation END = new Citation(1, 1, 1, 1, 1);
 
   private final List<Object> addressees = new ArrayList<>();
+  private final List<Object> messages = new ArrayList<>();
   private final List<Object> timers = new ArrayList<>();
   private boolean diskHung;
 
@@ -79,6 +81,67 @@ class HostTest {
         .containsExactly(Log.REPLICA.at(SELF, "1"), Log.REPLICA.at(SELF, "2"), Post.HOST.at(0));
   }
 
+  @Test
+  void aLogIsResumedOnceMostOfEachShardHaveAnsweredThisRound() {
+    Host host = canvassingHost();
+    host.receive(new Post.Objections(List.of(), true, 0, 3, round() - 1), context());
+    answer(host, 0, true);
+    assertThat(outcomeAfterAPause(host)).isEmpty();
+    answer(host, 3, true);
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  @Test
+  void oneObjectionFromARunningReplicaIsEnough() {
+    Host host = canvassingHost();
+    answer(host, 0, true);
+    answer(host, 3, true, END.shard());
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, true));
+  }
+
+  @Test
+  void anObjectionFromARestartedReplicaLeavesTheMatterToItsSilentFellow() {
+    Host host = canvassingHost();
+    answer(host, 0, true);
+    answer(host, 3, false, END.shard());
+    assertThat(outcomeAfterAPause(host)).isEmpty();
+    answer(host, 4, false, END.shard());
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  @Test
+  void lostNodesAreNotAwaited() {
+    Host host = canvassingHost();
+    host.receive(new Post.NodesLost(List.of(3, 4)), context());
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  /** Shard 0 is on nodes 0, 3 and 4. */
+  private Host canvassingHost() {
+    List<Member> members = IntStream.range(0, 5).mapToObj(HostTest::member).toList();
+    Host host =
+        startOn(Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0, 3, 4)))));
+    host.receive(new Tenancy.Resuming(END), context());
+    return host;
+  }
+
+  private void answer(Host host, int node, boolean trusted, Integer... against) {
+    host.receive(new Post.Objections(List.of(against), trusted, 0, node, round()), context());
+  }
+
+  private long round() {
+    return sent(Post.Canvass.class).orElseThrow().round();
+  }
+
+  private Optional<Log.Canvassed> outcomeAfterAPause(Host host) {
+    host.remind(timers.getLast(), context());
+    return sent(Log.Canvassed.class);
+  }
+
+  private <M> Optional<M> sent(Class<M> type) {
+    return messages.stream().filter(type::isInstance).map(type::cast).findFirst();
+  }
+
   private void tickOnce() {
     startOn(founding(REMOVED)).remind(timers.getFirst(), context());
   }
@@ -119,7 +182,7 @@ class HostTest {
               case "disk" -> empty;
               case "incarnation" -> 1L;
               case "isDiskHung" -> diskHung;
-              case "send" -> addressees.add(arguments[0]);
+              case "send" -> addressees.add(arguments[0]) && messages.add(arguments[1]);
               case "setTimer" -> timers.add(arguments[0]);
               default -> throw new UnsupportedOperationException(call.getName());
             });

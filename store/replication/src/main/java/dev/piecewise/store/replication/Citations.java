@@ -46,6 +46,14 @@ final class Citations {
     return latest.values().stream().filter(it -> !corroborated.contains(it.shard())).toList();
   }
 
+  /** The shards of those logs that have lost what this one cites. */
+  List<Integer> missingFrom(List<Citation> ends) {
+    return ends.stream()
+        .filter(end -> latest.containsKey(end.shard()) && end.fallsShortOf(latest.get(end.shard())))
+        .map(Citation::shard)
+        .toList();
+  }
+
   void askOnce(Context context) {
     if (!asked) {
       asked = true;

@@ -142,10 +142,7 @@ final class Delivery {
       reigning = true;
       tell(new Log.Lead(++reigns), context);
       if (shard.isPresent()) {
-        Origin origin = log.history().last().orElseThrow();
-        long term = log.lastMark().term();
-        var place =
-            new Citation(shard.getAsInt(), origin.index(), origin.incarnation(), term, applied);
+        Citation place = log.end(shard.getAsInt()).orElseThrow();
         long forcedAt =
             log.history().origins().stream()
                 .filter(Origin::forced)

@@ -2,9 +2,13 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -32,6 +36,9 @@ final class Election {
   private final Standing self;
   private final StoredLog log;
 
+  /** The shard as which other logs cite this one, if they do. */
+  private final OptionalInt shard;
+
   /** Who is in favour in this phase, this replica included. */
   private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
 
@@ -42,10 +49,17 @@ final class Election {
    */
   private boolean contradicted;
 
+  /** Whether it has asked, since it last had a leader, if other logs depend on more than it has. */
+  private boolean canvassing;
+
+  /** Whether it has since heard that none does. */
+  private boolean unchallenged;
+
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
   private long retryMillis;
 
-  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log) {
+  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log, OptionalInt shard) {
+    this.shard = shard;
     this.timing = timing;
     this.self = self;
     this.log = log;
@@ -71,6 +85,8 @@ final class Election {
   /** There is a leader, and the caller takes over the timer. */
   void end() {
     contradicted = false;
+    canvassing = false;
+    unchallenged = false;
     enter(Phase.WAITING);
     retryMillis = timing.retry().toMillis();
   }
@@ -151,10 +167,43 @@ final class Election {
    * must do so in the vote too, since a support may answer a poll from before the crash.
    */
   private boolean mayHaveBeenOutgrown() {
-    return !log.members().isQuorum(this::isTrustedAndInFavour, this::isTrustedAndInFavour)
-        && !self.isForced()
+    return restsOnDisksAlone()
         && !(self.isListed()
             && voters().stream().allMatch(it -> inFavour.keySet().containsAll(it.hosts())));
+  }
+
+  private boolean restsOnDisksAlone() {
+    return !log.members().isQuorum(this::isTrustedAndInFavour, this::isTrustedAndInFavour)
+        && !self.isForced();
+  }
+
+  /** All the disks may have gone back together, which only another shard could know. */
+  private boolean awaitsCanvass(Context context) {
+    if (unchallenged || !restsOnDisksAlone()) {
+      return false;
+    }
+    if (!canvassing && logEnd().isPresent()) {
+      canvassing = true;
+      context.send(context.self(Log.OWNER), new Log.Resuming(logEnd().orElseThrow()));
+    }
+    return canvassing;
+  }
+
+  /** An objection stands until there is a leader, since the objector may fail meanwhile. */
+  void onCanvassed(Log.Canvassed outcome, Context context) {
+    if (canvassing && !outcome.missesWrites() && logEnd().equals(Optional.of(outcome.end()))) {
+      unchallenged = true;
+      onStandingChanged(context);
+    }
+  }
+
+  /** Whether another shard depends on a write that this log lacks, or may do so. */
+  boolean mayMissWrites() {
+    return canvassing && !unchallenged;
+  }
+
+  private Optional<Citation> logEnd() {
+    return shard.isPresent() ? log.end(shard.getAsInt()) : Optional.empty();
   }
 
   private boolean isTrustedAndInFavour(int node) {
@@ -261,7 +310,7 @@ final class Election {
       context.mark("restarted members wait for their guests");
       return false;
     }
-    return isQuorum;
+    return isQuorum && !awaitsCanvass(context);
   }
 
   /** A process that was replaced and has started again lacks all that its replacement promised. */

@@ -84,9 +84,7 @@ public final class Replica implements Machine<Object> {
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
-        leader != null || follower != null || self.isCorroborated()
-            ? List.of()
-            : log.citations().uncorroborated().stream().map(Citation::shard).toList(),
+        uncorroborated(),
         !client.isWhole(),
         restart != null,
         log.members(),
@@ -101,6 +99,15 @@ public final class Replica implements Machine<Object> {
         log.base().position(),
         client.applied(),
         log.positionAt(log.lastIndex()));
+  }
+
+  private List<Integer> uncorroborated() {
+    if (election.mayMissWrites()) {
+      return List.of(shard.orElseThrow());
+    }
+    return leader != null || follower != null || self.isCorroborated()
+        ? List.of()
+        : log.citations().uncorroborated().stream().map(Citation::shard).toList();
   }
 
   /** The last entry that this replica knows to be committed. */
@@ -137,7 +144,7 @@ public final class Replica implements Machine<Object> {
       self.becomeListed(new Log.Listed(0, List.of()));
     }
     client = new Delivery(settings, log);
-    election = new Election(settings.timing(), self, log);
+    election = new Election(settings.timing(), self, log, shard);
     restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
       election.start(context);
@@ -233,6 +240,12 @@ public final class Replica implements Machine<Object> {
           onStandingChanged(context);
         }
       }
+      case Log.Canvass(var ends, int node, long round) -> {
+        var answer =
+            new Log.Objections(log.citations().missingFrom(ends), self.isTrusted(), node, round);
+        context.send(context.self(Log.OWNER), answer);
+      }
+      case Log.Canvassed outcome -> election.onCanvassed(outcome, context);
       case Log.ForceIfUnchanged(long term, long stored, var order) -> {
         if (stored == log.positionAt(log.lastIndex()) && (order.salvage() || term == self.term())) {
           force(order, context);

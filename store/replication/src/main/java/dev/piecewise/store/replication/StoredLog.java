@@ -260,6 +260,16 @@ final class StoredLog {
     return citations.all();
   }
 
+  /** Its last place, as that of this shard. It has none before its first election. */
+  Optional<Citation> end(int shard) {
+    return history()
+        .last()
+        .map(
+            it ->
+                new Citation(
+                    shard, it.index(), it.incarnation(), lastMark.term(), positionAt(last)));
+  }
+
   Citations citations() {
     return citations;
   }

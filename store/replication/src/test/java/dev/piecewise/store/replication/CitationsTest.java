@@ -132,6 +132,47 @@ class CitationsTest {
     assertThat(citer.leader()).isPresent();
   }
 
+  @Test
+  void aLogDoesNotGoOnWithoutAVoteThatARunningGroupCites() {
+    voter.citing = citer;
+    putTheVoterBack();
+    assertThat(voter.leader()).isEmpty();
+    assertThat(voter.node(0).status().uncorroborated()).containsExactly(0);
+  }
+
+  @Test
+  void norUnderALaggingReplicaThatKeptRunning() {
+    voter.citing = citer;
+    for (int id : List.of(0, 1)) {
+      voter.node(id).restore(beforeTheVote.get(id));
+      voter.node(id).boot();
+    }
+    voter.node(2).cutOff = false;
+    voter.node(2).fire(Reminder.Plain.TIMEOUT);
+    voter.run();
+    assertThat(voter.leader()).isEmpty();
+  }
+
+  @Test
+  void norFromBeforeTheOriginThatItCites() {
+    voter.citing = citer;
+    voter.node(2).cutOff = false;
+    voter.restartAll();
+    write(citer, new Commit(List.of(voter.leader().orElseThrow().begun)), 1);
+    putTheVoterBack();
+    assertThat(voter.leader()).isEmpty();
+  }
+
+  @Test
+  void aRunningGroupDoesNotObjectToRestartsOrToOneOldDisk() {
+    voter.citing = citer;
+    voter.node(2).cutOff = false;
+    voter.node(0).restore(beforeTheVote.getFirst());
+    voter.restartAll();
+    voter.restartAll();
+    assertThat(voter.leader()).isPresent();
+  }
+
   private void putTheVoterBack() {
     voter.node(2).cutOff = false;
     ALL.forEach(id -> voter.node(id).restore(beforeTheVote.get(id)));

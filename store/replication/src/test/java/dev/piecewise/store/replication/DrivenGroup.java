@@ -36,6 +36,10 @@ final class DrivenGroup {
   /** The group that its commands cite, if any. */
   DrivenGroup cited;
 
+  /** The group that cites its commands, if that is asked. */
+  DrivenGroup citing;
+
+  private final List<Log.Objections> objections = new ArrayList<>();
   private final List<Citation> answers = new ArrayList<>();
 
   /** The first node leads. */
@@ -193,6 +197,17 @@ final class DrivenGroup {
       }
     }
 
+    private void canvass(Citation end) {
+      boolean missesWrites = false;
+      if (citing != null) {
+        citing.objections.clear();
+        citing.nodes.forEach(node -> node.take(new Log.Canvass(List.of(end), id, 0)));
+        missesWrites =
+            citing.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
+      }
+      replica.receive(new Log.Canvassed(end, missesWrites), this);
+    }
+
     ReplicaStatus status() {
       return replica.status();
     }
@@ -211,6 +226,8 @@ final class DrivenGroup {
           awaited = places;
           askings++;
         }
+        case Log.Resuming(var end) -> work.add(() -> canvass(end));
+        case Log.Objections answer -> objections.add(answer);
         case Log.Holds holds -> answers.add(holds.place());
         case Log.Fetch _ -> fetches++;
         case Log.Estranged _ -> estranged = true;

@@ -3,7 +3,8 @@ package dev.piecewise.store.contracts.log;
 /**
  * A committed place in a shard's log, on which a command of another log depends. A log does not go
  * on from disks alone until a member of each shard that it cites has been heard to hold that place.
- * So disks that went back to different moments cannot serve half of a transaction.
+ * Nor does it while a log that has kept running cites a place which it lacks. So disks that went
+ * back to different moments cannot serve half of a transaction.
  *
  * @param originIndex the index of the last {@link Origin} before that place
  * @param originName that origin's incarnation
@@ -28,6 +29,14 @@ public record Citation(int shard, long originIndex, long originName, long term, 
   public boolean covers(Citation other) {
     // The tail of an earlier term may be long enough, and hold other commands.
     return origin().equals(other.origin()) && term >= other.term && position >= other.position;
+  }
+
+  /**
+   * Whether a log that ends here has lost the other place. One from an earlier origin was looked
+   * for before the log went on from there.
+   */
+  public boolean fallsShortOf(Citation other) {
+    return origin().equals(other.origin()) ? !covers(other) : originIndex < other.originIndex;
   }
 
   /** Of two citations of one shard, the one that stands for both. */

@@ -197,6 +197,17 @@ public final class Log {
     }
   }
 
+  /** From the owner, for a node: does this log depend on more than any of these others has? */
+  public record Canvass(List<Citation> ends, int node, long round)
+      implements Request, AboutCitations {
+    public Canvass {
+      ends = List.copyOf(ends);
+    }
+  }
+
+  /** From the owner: the outcome of {@link Resuming}. */
+  public record Canvassed(Citation end, boolean missesWrites) implements Request, AboutCitations {}
+
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
 
@@ -229,6 +240,24 @@ public final class Log {
   public record Uncorroborated(List<Citation> cited) implements ToOwner, AboutCitations {
     public Uncorroborated {
       cited = List.copyOf(cited);
+    }
+  }
+
+  /**
+   * The replica could be elected from disks alone, with a log that ends here. It first needs to
+   * know that no other log depends on more.
+   */
+  public record Resuming(Citation end) implements ToOwner, AboutCitations {}
+
+  /**
+   * The answer to {@link Canvass}: the shards that lack what this replica cites.
+   *
+   * @param trusted false if it has restarted on a disk that may be of an abandoned history
+   */
+  public record Objections(List<Integer> shards, boolean trusted, int node, long round)
+      implements ToOwner, AboutCitations {
+    public Objections {
+      shards = List.copyOf(shards);
     }
   }
 

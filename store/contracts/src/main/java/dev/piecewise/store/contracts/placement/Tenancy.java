@@ -62,6 +62,9 @@ public final class Tenancy {
     }
   }
 
+  /** The replica waits to hear whether another shard depends on more than its log has. */
+  public record Resuming(Citation end) implements ToLandlord {}
+
   /** The replica is durably erased and its machines have stopped, so they may be made anew. */
   public record Left(int group) implements ToLandlord {}
 }

@@ -192,7 +192,7 @@ final class Admin implements AutoCloseable {
 
   private static State stateOf(ReplicaStatus log) {
     boolean isOld = log.belowFloor() || log.contradicted();
-    if (log.trusted() && !(isOld && log.leader() == Log.NOBODY)) {
+    if (log.trusted() && !(isOld && log.leader() == Log.NOBODY) && log.uncorroborated().isEmpty()) {
       return log.fetching() ? State.COPYING : State.CAUGHT_UP;
     }
     if (log.refilling()) {

@@ -76,7 +76,10 @@ public record NodeReport(
       COPIED_LOG,
       /** Its own table, or the topology, shows that its log lacks a commit. */
       OLD_LOG,
-      /** Its log cites a write of another shard, which no member of that has been heard to hold. */
+      /**
+       * Its log cites a write of another shard, which no member of that has been heard to hold. Or
+       * the other shards have not shown that it has all which they cite.
+       */
       UNCORROBORATED,
       /** It has started on a log that may be an old one, and no leader has yet cleared it. */
       RESTARTED,

@@ -52,7 +52,8 @@ public record RecoveryState(
    * @param applied the position of its table
    * @param exactFrom until its table reaches this position, some rows are ahead of the rest
    * @param origin the last of its history that has committed, or null
-   * @param uncorroborated the shards that may have lost what its log depends on
+   * @param uncorroborated the shards that may have lost what its log depends on, or its own if that
+   *     may have lost what others depend on
    */
   public record ReplicaLog(
       int group,

@@ -141,7 +141,7 @@ public final class LogModel implements SharedModel<Log.Request> {
         }
       }
       case Log.Listed _ -> {}
-      case Log.Corroborate _, Log.Corroborated _ -> {}
+      case Log.Corroborate _, Log.Corroborated _, Log.Canvass _, Log.Canvassed _ -> {}
       case Log.ForceRestart _, Log.ForceIfUnchanged _ ->
           throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire _ -> replica.retiring = true;

@@ -1,0 +1,140 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.Chart;
+import dev.piecewise.store.contracts.placement.Group;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Asks every shard whether it {@linkplain Citation cites} a write that is missing from a log which
+ * this node is about to resume from disks alone. An old disk cannot say with whom its shard has had
+ * to do since, so no shard may be left out.
+ *
+ * <p>One round serves all the logs that were waiting when it began, and later ones wait for the
+ * next. It ends once the silent nodes are too few to have committed a write of any shard.
+ *
+ * <p>Only a replica that has kept running stops a log. A restarted one may be of an abandoned
+ * history, and is not elected without {@link Corroboration}. But it may follow a fellow that has
+ * kept running, so if it objects, it counts as silent until all its fellows have answered.
+ */
+final class Canvassing {
+  private static final long SHORTEST_PAUSE_MILLIS = 100;
+  private static final long LONGEST_PAUSE_MILLIS = 800;
+
+  record Count() {}
+
+  /** The ends of the logs in this round, and of those in the next, by shard. */
+  private final TreeMap<Integer, Citation> ends = new TreeMap<>();
+
+  private final TreeMap<Integer, Citation> queued = new TreeMap<>();
+
+  /** The answers in this round, by shard and node. */
+  private final TreeMap<Integer, Map<Integer, Post.Objections>> heard = new TreeMap<>();
+
+  private final TreeSet<Integer> missingWrites = new TreeSet<>();
+  private final TreeSet<Integer> lost = new TreeSet<>();
+
+  /** Names this round among those of all starts of the node. */
+  private long round;
+
+  private long rounds;
+
+  /** That of the timer, or 0 between rounds. */
+  private long pauseMillis;
+
+  void await(Citation end, Chart chart, Context context) {
+    if (end.shard() == Group.DIRECTORY) {
+      // Nothing cites it, and no repair of a shard could begin without it.
+      tell(end, false, context);
+      return;
+    }
+    forget(end.shard());
+    queued.put(end.shard(), end);
+    if (pauseMillis == 0) {
+      begin(chart, context);
+    }
+  }
+
+  void forget(int group) {
+    ends.remove(group);
+    queued.remove(group);
+  }
+
+  void stopWaitingFor(List<Integer> nodes) {
+    lost.addAll(nodes);
+  }
+
+  void hear(Post.Objections answer) {
+    if (pauseMillis != 0 && answer.round() == round) {
+      heard.computeIfAbsent(answer.shard(), _ -> new TreeMap<>()).put(answer.node(), answer);
+      if (answer.trusted()) {
+        missingWrites.addAll(answer.against());
+      }
+    }
+  }
+
+  /** Ends the round, or asks again where too few have answered. */
+  void count(Chart chart, Context context) {
+    List<Integer> awaited = awaited(chart);
+    if (!awaited.isEmpty() && !ends.isEmpty()) {
+      ask(awaited, Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS), context);
+      return;
+    }
+    ends.values().forEach(end -> tell(end, missingWrites.contains(end.shard()), context));
+    ends.clear();
+    heard.clear();
+    missingWrites.clear();
+    pauseMillis = 0;
+    if (!queued.isEmpty()) {
+      begin(chart, context);
+    }
+  }
+
+  private void begin(Chart chart, Context context) {
+    round = context.incarnation() + ++rounds;
+    ends.putAll(queued);
+    queued.clear();
+    lost.clear();
+    ask(awaited(chart), SHORTEST_PAUSE_MILLIS, context);
+  }
+
+  private List<Integer> awaited(Chart chart) {
+    return chart.groups().stream()
+        .filter(group -> group.id() != Group.DIRECTORY)
+        .flatMap(
+            shard ->
+                Stream.of(shard.members(), shard.destination())
+                    .flatMap(voters -> awaitedAmong(chart.remaining(voters), shard.id()).stream()))
+        .distinct()
+        .toList();
+  }
+
+  private List<Integer> awaitedAmong(List<Integer> voters, int shard) {
+    Map<Integer, Post.Objections> answers = heard.getOrDefault(shard, Map.of());
+    List<Integer> silent =
+        voters.stream().filter(node -> !answers.containsKey(node) && !lost.contains(node)).toList();
+    long doubting =
+        answers.values().stream().filter(it -> !it.trusted() && !it.against().isEmpty()).count();
+    return 2 * (silent.size() + doubting) > voters.size() ? silent : List.of();
+  }
+
+  private void ask(List<Integer> nodes, long millis, Context context) {
+    var question = new Post.Canvass(List.copyOf(ends.values()), context.self().node(), round);
+    nodes.forEach(node -> context.send(Post.HOST.at(node), question));
+    pauseMillis = millis;
+    context.setTimer(new Count(), Duration.ofMillis(millis));
+  }
+
+  private static void tell(Citation end, boolean missesWrites, Context context) {
+    context.send(
+        Log.REPLICA.at(context.self().node(), Group.nameOf(end.shard())),
+        new Log.Canvassed(end, missesWrites));
+  }
+}
