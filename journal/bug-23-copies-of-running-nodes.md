@@ -1,6 +1,6 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: fixed if the shards restart together, and open if one of them keeps running.** An independent review found it at faa236d.
+**State: fixed for transactions that another shard has logged as decided, and open for one that is decided after the restart.** An independent review found it at faa236d.
 
 **How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
 balances of 100 and 100 had become 100 and 130.
@@ -19,6 +19,17 @@ balances of 100 and 100 had become 100 and 130.
 - Otherwise `status` says `uncorroborated`. `recover` counts the cited shard as damaged, even if it serves, [lists what is half applied](bug-27-recover-does-not-list.md), and forces the shard that waits.
   A forced log cites nothing, and corroborates everything from before.
 
+**Fix, for a shard that keeps running.** Such a shard asks nothing, so the one that restarts has to ask it. Its old disks cannot say with whom it has had to do since, so it asks every shard.
+
+- A candidate that has a quorum only with restarted replicas first has its host canvass the cluster with the end of its log (`Canvassing`). Each replica answers whether it cites a later place.
+- The canvass ends once the silent nodes are too few to have committed a write of any shard. It needs no leader anywhere. `recover` ends the wait for the nodes that it is told are lost.
+- One objection from a replica that has kept running stops the election. `status` says `uncorroborated`, and `recover` forces that shard and lists what is half applied.
+- A restarted replica may be of an abandoned history, so its objection stops nothing. It only makes the canvass wait for that replica's silent fellows.
+
+`CitationsTest` has three cases for this rule, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
+The script that read balances of 100 and 130 now gets `-TRYAGAIN`.
+**It costs availability:** while two nodes of any one shard are silent, no other shard comes back from a restart of most of its replicas. One silent node delays nothing. Each such restart takes 0.1 to 0.2 s longer, by the canvass's timer. The peer format is now 5.
+
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
 The second passed before the last changes to the fix, and two later runs on an overloaded machine were cut off after 140 s or more, without a verdict.
 Both fail without the rule in `Election`, and the second then reads `before` beside `after`. The bug's script now gets `-TRYAGAIN`.
@@ -30,14 +41,17 @@ shared a transaction with, where it used to need only its own nodes and the topo
 
 **Limits.**
 
-- The shard that lost the write serves its older state, as it would from any backup. The one that has the other half stops.
-- A shard that keeps a trusted majority asks nothing. If another shard's disks all go back meanwhile, it stops only at its next restart of all, unless later citations have replaced that one.
+- If the shard with the other half has restarted too, that one stops, and the one that lost the write serves its older state, as it would from any backup.
+- Lost writes that no other shard cites leave no trace. The shard then sees just what it would after a power cut.
+- A log from before its first election asks nobody, so that a new cluster or child needs only its own nodes.
 - Once the cited shard has gone on and has forgotten the entries before its origin, only the position is compared, not the term.
 - Citations are outside the models, whose faults never put back most of a group's disks. The checks run without them, and `conform` takes them off the messages.
 
-**The test of the remainder.** `known-issues/run B23` runs [one-shard-goes-back.py](../known-issues/scripts/one-shard-goes-back.py), which is expected to fail. It read balances of 100 and 130, and its control passes.
+**The remainder.** A coordinator, or a message that is held up, may carry a yes across the whole restore. The other shards cite it only once they have decided, which is after the canvass.
+`known-issues/run B23` runs [a-lost-vote-is-counted-late.py](../known-issues/scripts/a-lost-vote-is-counted-late.py), which is expected to fail. It pauses the coordinator, and reads `old` beside `new`.
 
-**The fix left to try.** A vote already names its shard's origin. A shard that hears of a new origin could have its own citation of that shard corroborated first, and a coordinator could hold a read across the two until then. That was not tried.
+**The fix left to try.** The canvass would have to be a durable fence in every shard, which each later leader learns and holds each decision to, before any read shows it. That was not tried.
+Asking for an old vote again would close only the script's route, and not that of a decision which is already on its way.
 
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
 with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the
