@@ -11,12 +11,17 @@ need(insist(3, "MSET", a, "old", b, "old") == "OK" and insist(3, "MGET", a, b) =
 time.sleep(2)
 c.kill(*first); c.back_up("old", *first); c.spawn(*first); need(c.wait(), "the restart")
 need(insist(coordinator, "SET", "{%s}warm" % a, 1) == "OK" and insist(coordinator, "SET", "{%s}warm" % b, 1) == "OK", "the coordinator's routes")
-cut([coordinator] + first, second)
+cut([coordinator], second)
+# The first shard must not ask the second, not even through a socket that outlives its process.
+sh("nft 'add table inet r; add chain inet r c { type filter hook input priority 0; }; "
+   "add rule inet r c ip saddr 127.0.1.1-127.0.1.3 ip daddr 127.0.1.4-127.0.1.6 meta l4proto tcp reject with tcp reset'")
 threading.Thread(target=lambda: say("MSET:", Client(coordinator, 90).call("MSET", a, "new", b, "new")), daemon=True).start()
-time.sleep(.05)  # Long enough to vote, and too short for the first shard to ask the second.
-pause(c, coordinator); c.kill(*first); heal(); cut([coordinator], second)
+need(until(lambda: any(it["in_doubt"] for node in first for it in ask(node, "NODE")["replicas"]), 3, .02), "the first shard's vote")
+time.sleep(.2)
+pause(c, coordinator); c.kill(*first)
 if mode("bug") != "control": c.go_back("old", *first)
+sh("nft delete table inet r")
 c.spawn(*first); insist(3, "GET", a)
-heal(); resume(c, coordinator); time.sleep(8)
+resume(c, coordinator); heal(); time.sleep(8)
 read = insist(3, "MGET", a, b, limit=20)
 finish(int(isinstance(read, list) and read[0] != read[1]), "the two keys hold", read)
