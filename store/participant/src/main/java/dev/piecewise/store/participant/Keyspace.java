@@ -47,11 +47,10 @@ final class Keyspace {
     }
   }
 
+  /** It always writes, since a parcel may have replaced a child's row. */
   void noteLoss(long name, long forcedAt) {
-    if (name != lastLoss.name()) {
-      lastLoss = new Stored.LastLoss(name, forcedAt);
-      outbox.put(RowKeys.LAST_LOSS, lastLoss);
-    }
+    lastLoss = new Stored.LastLoss(name, forcedAt);
+    outbox.put(RowKeys.LAST_LOSS, lastLoss);
   }
 
   Judge judge() {

@@ -110,6 +110,7 @@ final class Reign {
         message instanceof Handover.Message
             || message instanceof Reconciliation.Inspect
             || message instanceof Reconciliation.Adopt
+            || message instanceof Reconciliation.NoteLoss
             || message instanceof Resharding.Move
             || message instanceof Resharding.Weigh;
     return needsNoSlots ? isRecovered() : isServing();

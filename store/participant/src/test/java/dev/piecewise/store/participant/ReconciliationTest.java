@@ -273,6 +273,26 @@ class ReconciliationTest {
     assertThat(ask(watch)).isInstanceOf(Vote.Declined.class);
   }
 
+  @Test
+  void aChildThatWaitsForItsSlotsNotesALossToo() {
+    found(1, Map.of());
+    outside().send(Shard.at(0, 0).as(Table.CLIENT), new Table.Follow(Table.NO_LEADER));
+    pass(1);
+    store.split(UPPER.first());
+    pass(1);
+    Map<Bytes, Object> rows = store.tables.get(1).rows;
+
+    for (int time = 0; time < 2; time++) {
+      // As a parcel with the parent's row would.
+      rows.put(RowKeys.LAST_LOSS, new Stored.LastLoss(77, 0));
+      outside().send(Reconciliation.at(1, 1), new Reconciliation.NoteLoss(88));
+      pass(1);
+
+      assertThat(rows).containsEntry(RowKeys.LAST_LOSS, new Stored.LastLoss(88, 0));
+    }
+    assertThat(rows).doesNotContainKey(RowKeys.DEED);
+  }
+
   private void beginReign(long forcedAt) {
     store.tables.getFirst().forcedAt = forcedAt;
     store
