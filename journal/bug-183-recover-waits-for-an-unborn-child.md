@@ -5,7 +5,7 @@ An independent test of the core found it. [B164's last repair](bug-164-watch-acr
 
 **Cause.** `recover` has every shard that leads log the name of the loss before it forces any. The child led, but held that order back until it had its slots, which only its parent could send.
 
-**Fix.** A child logs the name before it has slots. It does so each time that it is asked, since a parcel may have replaced the row.
+**Fix.** A child logs the name before it has slots. It is asked again for as long as its table has another, since a parcel may replace the row.
 
 **Test.** `ReconciliationTest.aChildThatWaitsForItsSlotsNotesALossToo` fails without the fix. With it, `recover` ends in both scenes of the first report.
 

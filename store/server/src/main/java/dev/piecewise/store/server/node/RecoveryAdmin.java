@@ -131,15 +131,19 @@ record RecoveryAdmin(Node node, Chart founding) {
   /** A table has only what is committed, so the answer shows an earlier order of the same name. */
   private Stored.LastLoss noteLoss(int shard, long name) {
     var address = Reconciliation.at(node.id(), shard);
-    node.send(address, new Reconciliation.NoteLoss(name));
-    return node.inspectDisk(
-            address.as(Table.REPLICA),
-            TableReplica.class,
-            (_, disk) ->
-                disk.get(RowKeys.LAST_LOSS) instanceof Stored.LastLoss stored
-                    ? stored
-                    : new Stored.LastLoss(0, 0))
-        .join();
+    Stored.LastLoss noted =
+        node.inspectDisk(
+                address.as(Table.REPLICA),
+                TableReplica.class,
+                (_, disk) ->
+                    disk.get(RowKeys.LAST_LOSS) instanceof Stored.LastLoss stored
+                        ? stored
+                        : new Stored.LastLoss(0, 0))
+            .join();
+    if (noted.name() != name) {
+      node.send(address, new Reconciliation.NoteLoss(name));
+    }
+    return noted;
   }
 
   private RemainsReader readerFor(List<String> words) {
