@@ -77,6 +77,9 @@ final class ForcedRecovery {
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
+  /** The groups that the topology had when all of them had leaders again. */
+  private List<Integer> recorded = List.of();
+
   /** The latest epoch that any node showed in the round before. */
   private long epochSeen = Long.MAX_VALUE;
 
@@ -125,6 +128,18 @@ final class ForcedRecovery {
       }
       Thread.sleep(PAUSE);
     }
+    recorded = newest().groups().stream().map(GroupHosts::group).toList();
+  }
+
+  /** The shards of the last look that have been founded since {@link #run}. */
+  List<GroupHosts> newShards() {
+    return newest().groups().stream()
+        .filter(it -> it.slots() != null && !recorded.contains(it.group()))
+        .toList();
+  }
+
+  private RecoveryState newest() {
+    return states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
   }
 
   /**
@@ -147,8 +162,7 @@ final class ForcedRecovery {
     }
     pastReturn = states.values().stream().anyMatch(this::hasLeftOutALostNode);
     states.values().forEach(this::requireUnheard);
-    RecoveryState newest =
-        states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+    RecoveryState newest = newest();
     if (newest.epoch() == Chart.NONE.epoch()) {
       restoreTopology();
       return Optional.of("a topology");

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +66,7 @@ final class ShardReconciliation {
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
   private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
 
+  private final Set<Integer> splitAgainAt = new HashSet<>();
   private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
   private ShardReconciliation(Survey cluster, Secret secret) {
@@ -99,9 +101,11 @@ final class ShardReconciliation {
         answer.get().transactions().forEach(it -> transactions.put(it.attempt(), it));
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
+          noteLostChildren(recovery);
           return report(null);
         }
         for (UnrecordedSplit split : answer.get().unrecordedSplits()) {
+          splitAgainAt.add(split.at());
           Optional<String> refusal = order(split);
           if (refusal.isPresent()) {
             return report(refusal.get());
@@ -111,6 +115,17 @@ final class ShardReconciliation {
       Thread.sleep(PAUSE);
     }
     return report("the time ran out while reconciling shards " + waitingFor);
+  }
+
+  /** A child that takes the place of one which the topology never heard of lacks its writes. */
+  private void noteLostChildren(ForcedRecovery recovery) throws InterruptedException {
+    if (!splitAgainAt.isEmpty()) {
+      recovery.lookAgain();
+      recovery.newShards().stream()
+          .filter(it -> splitAgainAt.contains(it.slots().first()))
+          .map(it -> new Slots(it.slots().first(), it.slots().last(), it.group(), null, true))
+          .forEach(slots::add);
+    }
   }
 
   /**

@@ -24,7 +24,9 @@ final class Director implements Machine<Resharding.Report>, Spontaneous {
   public void offer(Actions actions) {
     actions.may(
         "split", step -> tell(new Resharding.Split(EPOCH, SLOT_OF_B, CHILD, ADDRESS), step));
-    actions.may("call the split off", step -> tell(new Resharding.CallOff(EPOCH, ADDRESS), step));
+    actions.may(
+        "call the split off",
+        step -> tell(new Resharding.CallOff(EPOCH, CHILD.shard(), ADDRESS), step));
   }
 
   @Override

@@ -121,6 +121,10 @@ final class Estate {
     return deed.gifts().stream().filter(gift -> gift.first() == slot).findFirst();
   }
 
+  Optional<ShardMap.Range> giftTo(int child) {
+    return deed.gifts().stream().filter(gift -> gift.owner().shard() == child).findFirst();
+  }
+
   boolean isClosed(long epoch) {
     return epoch <= deed.splitsClosed();
   }

@@ -216,7 +216,7 @@ final class Reign {
     switch (order) {
       case Resharding.Move move -> moving.take(move, context);
       case Resharding.Split split -> splitting.take(split, context);
-      case Resharding.CallOff off -> splitting.callOff(off.epoch(), off.director(), context);
+      case Resharding.CallOff off -> splitting.take(off, context);
       case Resharding.Weigh(var director) -> desk.outbox.sendOnceDurable(director, weight(context));
       case Resharding.Chart _ -> {}
     }

@@ -151,8 +151,20 @@ final class Splitting {
     }
   }
 
+  /** A child that has the slots, or may get them, under another epoch must not be erased. */
+  void take(Resharding.CallOff order, Context context) {
+    if (desk.estate.giftTo(order.child()).filter(it -> it.epoch() != order.epoch()).isPresent()) {
+      desk.outbox.sendOnceDurable(
+          order.director(), new Resharding.SplitDone(desk.shard, order.epoch()));
+    } else if (courier == null
+        || courier.child().shard() != order.child()
+        || courier.label().epoch() <= order.epoch()) {
+      callOff(order.epoch(), order.director(), context);
+    }
+  }
+
   /** Closes the split, if it is not too late, and says how it ended once that is known. */
-  void callOff(long epoch, Ref<Resharding.Report> asker, Context context) {
+  private void callOff(long epoch, Ref<Resharding.Report> asker, Context context) {
     if (isBequeathing() && isUnderWay(epoch)) {
       director = asker;
     } else if (desk.estate.giftIn(epoch).isPresent()) {

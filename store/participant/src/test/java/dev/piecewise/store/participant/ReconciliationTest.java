@@ -293,6 +293,18 @@ class ReconciliationTest {
     assertThat(rows).doesNotContainKey(RowKeys.DEED);
   }
 
+  @Test
+  void aSplitThatIsDoneIsNotCalledOffUnderTheEpochOfItsFounding() {
+    found(1, Map.of());
+    split();
+    long founded = ((Resharding.SplitDone) store.reports.getLast()).epoch() - 1;
+
+    store.callOff(0, founded, 1);
+    pass(1);
+
+    assertThat(store.reports.getLast()).isEqualTo(new Resharding.SplitDone(0, founded));
+  }
+
   private void beginReign(long forcedAt) {
     store.tables.getFirst().forcedAt = forcedAt;
     store

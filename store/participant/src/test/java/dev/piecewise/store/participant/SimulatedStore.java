@@ -95,6 +95,11 @@ final class SimulatedStore implements Machine<Object> {
     context().send(Resharding.at(parent, parent), order);
   }
 
+  void callOff(int parent, long epoch, int child) {
+    var order = new Resharding.CallOff(epoch, child, SELF.as(Resharding.DIRECTOR));
+    context().send(Resharding.at(parent, parent), order);
+  }
+
   int shardOf(Bytes key) {
     return map.ownerOf(Slots.of(key)).shard();
   }

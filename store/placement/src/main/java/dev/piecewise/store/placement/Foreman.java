@@ -54,8 +54,13 @@ final class Foreman {
     Ref<Resharding.Report> self = context.self(Resharding.DIRECTOR);
     switch (group.task().get()) {
       case Group.Moving moving -> orderMove(group, moving.to(), context);
-      case Group.Founding _ -> {
-        if (group.members().stream().allMatch(node -> roll.isReady(node, group.epoch()))) {
+      case Group.Founding(int parent, _) -> {
+        if (group.members().stream().anyMatch(roll::isDead)) {
+          tell(
+              register.committed().group(parent).orElseThrow(),
+              new Resharding.CallOff(group.epoch(), group.id(), self),
+              context);
+        } else if (group.members().stream().allMatch(node -> roll.isReady(node, group.epoch()))) {
           tell(group, new Resharding.Weigh(self), context);
         }
       }
@@ -63,7 +68,7 @@ final class Foreman {
           tell(
               register.committed().group(parent).orElseThrow(),
               roll.hasLostANode(group)
-                  ? new Resharding.CallOff(group.epoch(), self)
+                  ? new Resharding.CallOff(group.epoch(), group.id(), self)
                   : new Resharding.Split(group.epoch(), at, group.owner(), self),
               context);
     }
@@ -144,7 +149,7 @@ final class Foreman {
   }
 
   private void endSplit(Group child, Context context) {
-    var split = (Group.Receiving) child.task().orElseThrow();
+    var split = (Group.Birth) child.task().orElseThrow();
     Group parent = register.draft().group(split.parent()).orElseThrow();
     Group.Share whole = parent.share().orElseThrow();
     Span slots = whole.slots();
@@ -200,29 +205,24 @@ final class Foreman {
 
   /**
    * A move cannot simply be dropped, since the shard may have made it. It is aimed anew: at the old
-   * members, as far as they live. The same goes for a move whose newcomer is out of reach. A
-   * founding can be dropped, since the parent has not been told.
+   * members, as far as they live. The same goes for a move whose newcomer is out of reach. Nor can
+   * a founding be dropped: after a recovery, only its parent knows how far the split had come.
    */
   void giveUpOnTheDead(Context context) {
     replaceLostShards(context);
     for (Group group : register.draft().groups()) {
       boolean aimedAtTheDead = group.destination().stream().anyMatch(roll::isDead);
-      if (group.task().isEmpty() || !(aimedAtTheDead || tasks.hasAnUnreachedNewcomer(group))) {
-        continue;
-      }
-      switch (group.task().get()) {
-        case Group.Founding _ -> dropChild(group, context);
-        case Group.Moving _ ->
-            new Loads(register.draft(), roll::isUp, settings.replicas())
-                .forGroup(group.id())
-                .only(node -> aimedAtTheDead || !tasks.isShunned(node))
-                .mend(group.members(), node -> !roll.isDead(node))
-                .ifPresent(
-                    to -> {
-                      register.put(group.aimedAt(to));
-                      context.mark("move aimed anew");
-                    });
-        case Group.Receiving _ -> {}
+      if (group.task().orElse(null) instanceof Group.Moving
+          && (aimedAtTheDead || tasks.hasAnUnreachedNewcomer(group))) {
+        new Loads(register.draft(), roll::isUp, settings.replicas())
+            .forGroup(group.id())
+            .only(node -> aimedAtTheDead || !tasks.isShunned(node))
+            .mend(group.members(), node -> !roll.isDead(node))
+            .ifPresent(
+                to -> {
+                  register.put(group.aimedAt(to));
+                  context.mark("move aimed anew");
+                });
       }
     }
   }

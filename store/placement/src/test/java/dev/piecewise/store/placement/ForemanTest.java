@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -55,6 +56,24 @@ class ForemanTest {
     directory.stuckAt.clear();
     directory.pass(2);
     assertThat(directory.outcomeOf(move)).isEqualTo(new Outcome.Done());
+  }
+
+  /** A topology that has gone back may show only the founding of a child that has the slots. */
+  @Test
+  void aChildThatIsBeingFoundedIsDroppedOnlyOnItsParentsWord() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
+    directory.stuckAt.put(3, directory.chart().epoch());
+    directory.handedOver = true;
+    long split = directory.ask(new Change.Split(0, Optional.of(100)));
+    directory.dead.add(3);
+    directory.pass(2 * DrivenDirectory.REPAIR_SECONDS);
+    Group child = directory.chart().group(1).orElseThrow();
+    assertThat(child.task()).contains(new Group.Founding(0, 100));
+
+    directory.hear(new Resharding.SplitDone(0, child.epoch()));
+    directory.pass(1);
+
+    assertThat(directory.outcomeOf(split)).isEqualTo(new Outcome.Split(1, 100));
   }
 
   private static Member member(int id) {

@@ -169,7 +169,8 @@ final class Election {
   private boolean mayHaveBeenOutgrown() {
     return restsOnDisksAlone()
         && !(self.isListed()
-            && voters().stream().allMatch(it -> inFavour.keySet().containsAll(it.hosts())));
+            && voters().stream()
+                .allMatch(it -> it.listed() && inFavour.keySet().containsAll(it.hosts())));
   }
 
   private boolean restsOnDisksAlone() {

@@ -94,13 +94,17 @@ final class Peer {
         && (foreign || !(holdsItsFloor && witness.floor().isReachedByMembersOf(log)));
   }
 
-  /** Whether it may have forgotten a move, and that move's other nodes were not asked about it. */
+  /**
+   * Whether it may have forgotten a move, and that move's other nodes were not asked about it. A
+   * leader that is not listed cannot rule one out.
+   */
   boolean awaitsGuests() {
     return witness != null
         && !voted
         && !isTrusted()
-        && !Stream.concat(witness.hosts().stream(), self.hosts().stream())
-            .allMatch(log.members()::includes);
+        && !(self.isListed()
+            && Stream.concat(witness.hosts().stream(), self.hosts().stream())
+                .allMatch(log.members()::includes));
   }
 
   void meetVoter(Witness voter, Disk disk) {

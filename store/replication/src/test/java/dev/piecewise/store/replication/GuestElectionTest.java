@@ -111,6 +111,39 @@ class GuestElectionTest {
     assertThat(restarted.replica.status().trusted()).isTrue();
   }
 
+  /** Its own disk shows the move, but its host has not yet said so. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void norOneThatWasClearedWithoutBeingListed(boolean stillLeads) {
+    nodes.forEach(Node::boot);
+    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Found(ALL)));
+    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    beat(5);
+    Node unlisted = stillLeads ? nodes.getFirst() : nodes.getLast();
+    unlisted.boot();
+    List<Node> others = nodes.stream().filter(node -> node != unlisted).toList();
+    others
+        .reversed()
+        .forEach(node -> node.fire(stillLeads ? Reminder.Plain.TIMEOUT : Reminder.Plain.FLUSH));
+    beat(4 * ReplicationSettings.standard().timing().handBackBeats());
+    assertThat(unlisted.replica.status().trusted()).isTrue();
+    assertThat(unlisted.replica.status().elected()).isEqualTo(stillLeads);
+
+    others.forEach(Node::boot);
+    others.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    for (int round = 0; round < 10; round++) {
+      beat(1);
+      nodes.reversed().forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+    }
+    assertThat(others).noneMatch(node -> node.replica.status().trusted());
+
+    unlisted.take(new Log.Listed(0, ALL));
+    holdElections(nodes);
+    beat(3);
+    assertThat(nodes).allMatch(node -> node.replica.status().trusted());
+  }
+
   @Test
   void ofTwoGuestsWithTheLongestLogOneGivesWay() {
     nodes.forEach(Node::boot);

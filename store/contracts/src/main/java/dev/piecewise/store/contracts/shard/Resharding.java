@@ -55,8 +55,12 @@ public final class Resharding {
   public record Split(long epoch, int at, ShardMap.Owner child, Ref<Report> director)
       implements Order {}
 
-  /** Calls off the split of this epoch, unless it is too late. Answered as the split is. */
-  public record CallOff(long epoch, Ref<Report> director) implements Order {}
+  /**
+   * Calls off the split of this epoch, unless it is too late. Answered as the split is.
+   *
+   * @param child a topology that has gone back may not know under which epoch this got the slots
+   */
+  public record CallOff(long epoch, int child, Ref<Report> director) implements Order {}
 
   /** Answered by {@link Weight}, even by a child that owns nothing yet. */
   public record Weigh(Ref<Report> director) implements Order {}

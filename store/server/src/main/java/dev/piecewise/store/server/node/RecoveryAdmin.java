@@ -181,11 +181,11 @@ record RecoveryAdmin(Node node, Chart founding) {
                     new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
-        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList());
+        chart.groups().stream().flatMap(group -> splitInto(group, chart).stream()).toList());
   }
 
-  private Optional<OpenSplit> splitInto(Group child) {
-    if (!(child.task().orElse(null) instanceof Group.Receiving(int parent, _))) {
+  private Optional<OpenSplit> splitInto(Group child, Chart chart) {
+    if (!needsLeader(child, chart) || !(child.task().orElse(null) instanceof Group.Birth birth)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -194,27 +194,28 @@ record RecoveryAdmin(Node node, Chart founding) {
                 Participant.class,
                 it ->
                     new OpenSplit(
-                        parent,
+                        birth.parent(),
                         child.id(),
                         child.epoch(),
                         it.servedSlots().isPresent(),
                         it.awaitsSlots()))
-            .exceptionally(_ -> new OpenSplit(parent, child.id(), child.epoch(), false, false))
+            .exceptionally(
+                _ -> new OpenSplit(birth.parent(), child.id(), child.epoch(), false, false))
             .join());
   }
 
-  /** The directory drops a child that is still being founded if one of its nodes is lost. */
+  /** The directory drops a child that is still being founded if all its nodes are lost. */
   private static boolean needsLeader(Group group, Chart chart) {
     boolean isDropped =
         group.task().orElse(null) instanceof Group.Founding
-            && group.members().stream().anyMatch(chart::isRemoved);
+            && chart.remaining(group.members()).isEmpty();
     return !group.members().isEmpty() && !isDropped;
   }
 
   /** A child may have begun to serve its slots before the topology shows it. */
   private static Span slotsOf(Group group, Chart chart) {
-    return group.task().orElse(null) instanceof Group.Receiving(int parent, int at)
-        ? slotsOf(chart.group(parent).orElseThrow(), chart).from(at)
+    return group.task().orElse(null) instanceof Group.Birth birth
+        ? slotsOf(chart.group(birth.parent()).orElseThrow(), chart).from(birth.at())
         : group.share().map(Group.Share::slots).orElse(null);
   }
 

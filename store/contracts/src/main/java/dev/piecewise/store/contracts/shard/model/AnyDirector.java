@@ -159,8 +159,11 @@ public final class AnyDirector implements Machine<Resharding.Report>, Spontaneou
 
   /** Like a directory, it stops ordering a split that it has called off. */
   private void insist(Task task, Context context) {
-    if (task.calledOff) {
-      send(task.change.shard(), new Resharding.CallOff(task.epoch, self(context)), context);
+    if (task.calledOff && task.change instanceof Split split) {
+      send(
+          split.shard(),
+          new Resharding.CallOff(task.epoch, split.child().shard(), self(context)),
+          context);
     } else {
       order(task, context);
     }
