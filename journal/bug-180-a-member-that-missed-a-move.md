@@ -14,4 +14,6 @@ The one newcomer was then the only witness, and it was the silent node.
 So `drain` of a dead node waits for `--repair-after` if an earlier move keeps that node, and `status` does not say why. A new leader of the directory must hear from those members again.
 
 **Review.** An independent test found that the first scene is closed, and broke the fix by a nearby one. The member that knew of the move kept running, and only restarted voters named the newcomer, so the old disks elected a leader with its vote.
-Every voter now names the nodes that it lists, and a leader also goes by its own topology. The last two cases of `GuestElectionTest.norDoesAMemberThatKeptRunningMakeAQuorumWithThem` failed before. Nobody has tried to break this repair.
+Every voter now names the nodes that it lists, and a leader also goes by its own topology. The last two cases of `GuestElectionTest.norDoesAMemberThatKeptRunningMakeAQuorumWithThem` failed before.
+An independent test of the core broke that too, in three runs of seven. The member had restarted, and had been cleared while its host was still comparing topologies, so it named no nodes at all, and it led.
+A leader or voter that is not listed now rules out no move, so no quorum with restarted replicas may rest on it. Both cases of `GuestElectionTest.norOneThatWasClearedWithoutBeingListed` failed before.
