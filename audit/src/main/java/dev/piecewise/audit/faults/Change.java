@@ -62,11 +62,13 @@ final class Change {
     strangers.removeAll(shard.replicas());
     Miss.unlessAny(strangers.size(), "nodes to move to");
     int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
-    var targets = new ArrayList<>(strangers.subList(0, newcomers));
-    dice.shuffled(shard.replicas()).stream().limit(REPLICAS - newcomers).forEach(targets::add);
-    if (!nodes.containsAll(targets) && mayBeOutOfDate(status, shard)) {
-      throw new Miss("the status lists a node that has been removed");
+    var stayers = new ArrayList<>(dice.shuffled(shard.replicas()));
+    if (mayBeOutOfDate(status, shard) && stayers.retainAll(nodes)) {
+      // It lists a node that has been removed, and no move to that could end.
+      newcomers = Math.max(newcomers, REPLICAS - stayers.size());
     }
+    var targets = new ArrayList<>(strangers.subList(0, newcomers));
+    stayers.stream().limit(REPLICAS - newcomers).forEach(targets::add);
     String to = commaSeparated(targets.stream().sorted().toList());
     return new Change(
         operator,

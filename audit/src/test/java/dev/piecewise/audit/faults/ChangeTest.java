@@ -13,41 +13,35 @@ class ChangeTest {
   private static final List<Integer> HOLDERS = List.of(1, 2, 3);
 
   @Test
-  void aStatusFromNoNodeIsPassedOver() {
-    assertThat(misses("unavailable", HOLDERS)).isPositive();
+  void aStatusFromNoNodeGetsAMoveToNodesThatAreLeft() {
+    assertThat(moves("unavailable", HOLDERS)).containsOnly("move 0 --to 1,2,3");
   }
 
   @Test
-  void soIsOneFromNodesThatHaveNoMap() {
-    assertThat(misses("unavailable", List.of())).isPositive();
+  void soDoesOneFromNodesThatHaveNoMap() {
+    assertThat(moves("unavailable", List.of())).containsOnly("move 0 --to 1,2,3");
   }
 
   @Test
-  void soIsOneThatLacksANodeWhichMayKnowBetter() {
-    assertThat(misses("degraded", List.of(3))).isPositive();
+  void soDoesOneThatLacksANodeWhichMayKnowBetter() {
+    assertThat(moves("degraded", List.of(3))).containsOnly("move 0 --to 1,2,3");
   }
 
   @Test
-  void aShardThatServesIsNotPassedOverIfEveryNodeAnswers() {
-    assertThat(misses("degraded", List.of())).isZero();
+  void aShardThatServesIsTakenAtItsWordIfEveryNodeAnswers() {
+    assertThat(moves("degraded", List.of())).contains("move 0 --to 0,1,3");
   }
 
-  private static long misses(String state, List<Integer> down) {
+  private static List<String> moves(String state, List<Integer> down) {
     List<Status.Node> nodes =
         HOLDERS.stream()
             .map(id -> new Status.Node(id, "", "", "", down.contains(id) ? "down" : "up", false))
             .toList();
     var shard = new Status.Shard(0, List.of(List.of(0, 9)), List.of(0, 1, 2), null, state);
     var status = new Status(nodes, List.of(shard), null, HOLDERS, 0);
-    return IntStream.range(0, 20).filter(seed -> misses(status, seed)).count();
-  }
-
-  private static boolean misses(Status status, int seed) {
-    try {
-      Change.move(null, status, 0, HOLDERS, new Dice(new SplittableRandom(seed)));
-      return false;
-    } catch (Miss _) {
-      return true;
-    }
+    return IntStream.range(0, 20)
+        .mapToObj(seed -> new Dice(new SplittableRandom(seed)))
+        .map(dice -> Change.move(null, status, 0, HOLDERS, dice).toString())
+        .toList();
   }
 }
