@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /**
  * Runs machines in virtual time, on infinitely fast processors. The checker says what can happen;
@@ -50,6 +51,9 @@ final class Simulation {
   /** The pairs of nodes between which every message is lost. */
   final Set<Set<Integer>> cutLinks = new HashSet<>();
 
+  /** Is shown each message as it is sent, with its sender. */
+  BiConsumer<Ref<?>, Object> onlooker = (_, _) -> {};
+
   Simulation(Pace pace) {
     this.pace = pace;
   }
@@ -76,6 +80,10 @@ final class Simulation {
     return marks.getOrDefault(name, 0L);
   }
 
+  long markedBy(Ref<?> machine, String name) {
+    return hosts.get(machine).ownMarks.getOrDefault(name, 0L);
+  }
+
   void after(long micros, Runnable action) {
     events.add(new Event(nowMicros + micros, scheduled++, action));
   }
@@ -94,6 +102,7 @@ final class Simulation {
     private final Machine<Object> machine;
     private final Ref<?> address;
     private final Map<Object, Long> timers = new HashMap<>();
+    private final Map<String, Long> ownMarks = new HashMap<>();
     private long ownBytes;
 
     Host(Machine<Object> machine, Ref<?> address) {
@@ -111,6 +120,7 @@ final class Simulation {
       Host host = hosts.get(to);
       boolean local = to.node() == address.node();
       sent.merge(message.getClass(), 1L, Long::sum);
+      onlooker.accept(address, message);
       remoteMessages += local ? 0 : 1;
       if (!local && !cutLinks.isEmpty() && cutLinks.contains(Set.of(to.node(), address.node()))) {
         return;
@@ -166,6 +176,7 @@ final class Simulation {
     @Override
     public void mark(String name) {
       marks.merge(name, 1L, Long::sum);
+      ownMarks.merge(name, 1L, Long::sum);
     }
 
     @Override

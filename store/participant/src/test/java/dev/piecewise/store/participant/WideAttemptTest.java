@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Age;
 import dev.piecewise.store.contracts.shard.Attempt;
@@ -11,6 +12,8 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,8 +72,20 @@ class WideAttemptTest {
 
   @Test
   void andAboutTheNextAsSoonAsThatIsDecided() {
+    var askedAbout = new HashMap<Ref<?>, Set<Attempt>>();
+    simulation.onlooker =
+        (shard, message) -> {
+          if (message instanceof Fellow.Resolve question
+              && askedAbout.computeIfAbsent(shard, _ -> new HashSet<>()).add(question.attempt())) {
+            assertThat(simulation.markedBy(shard, "resolved to commit"))
+                .as("the earlier attempts that %s has decided", shard)
+                .isEqualTo(askedAbout.get(shard).size() - 1);
+          }
+        };
     leaveFiveToNewLeaders(false);
 
+    assertThat(askedAbout).hasSize(SHARDS);
+    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(5 * 3 * QUESTIONS);
     assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
   }
 
