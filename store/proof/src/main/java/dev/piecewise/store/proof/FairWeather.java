@@ -26,6 +26,7 @@ import dev.piecewise.store.contracts.store.model.AnyClient;
 import dev.piecewise.store.contracts.store.model.Improviser;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.coordinator.checks.Coordinators;
+import dev.piecewise.store.coordinator.checks.NoJoins;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.checks.Participants;
 import java.util.Collections;
@@ -111,6 +112,7 @@ final class FairWeather {
     return Check.named(name)
         .of(
             Coordinators.real(COORDINATORS, map, Coordinators.EAGER)
+                .watchedBy("no joins", NoJoins::new)
                 .and(shards.watchedBy("excuses", Excuses::new)))
         .within(clients())
         .faults(Faults.reordering())

@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.AnyDirector;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyClient;
@@ -136,6 +137,9 @@ record Scene(
 
   private Piece coordinators(boolean watched) {
     Piece real = Coordinators.real(addresses(), believed, settings);
+    if (workload.commands().stream().anyMatch(it -> it.contains(new Command.CountKeys()))) {
+      real = real.watchedBy("no joins", NoJoins::new);
+    }
     if (watched) {
       real =
           StorePieces.promising(real, forgets())
