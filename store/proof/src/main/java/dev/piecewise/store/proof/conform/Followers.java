@@ -103,13 +103,14 @@ final class Followers {
           int kept = Settings.GENERATIONS_KEPT;
           var aging = new ShardModel.Aging(kept, Integer.MAX_VALUE, true);
           var model = new ShardModel(config.shardMap(), founder, aging, storage);
+          var guide = new ShardGuide(storage);
           for (Group shard : kinOf(founder, chart.shards()).toList()) {
             Span slots = shard.share().orElseThrow().slots();
             var rows = new ShardRows(shard.id(), slots, Judge.first(kept), model, storage);
             beginnings.get(Group.nameOf(shard.id())).readRows(rows::add);
-            rows.finish();
+            rows.finish(guide);
           }
-          return new Guided<>(title, ShardGuide.BOUNDARY, model, new ShardGuide(storage));
+          return new Guided<>(title, ShardGuide.BOUNDARY, model, guide);
         });
   }
 

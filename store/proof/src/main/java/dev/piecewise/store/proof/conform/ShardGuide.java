@@ -49,9 +49,16 @@ final class ShardGuide implements Guide<ShardModel> {
   private final OpenQueries queries;
   private final LogAhead log = new LogAhead();
 
+  /** From this stamp up the log has shown no thinning, so the model's leave to thin is not used. */
+  private long thinnedBelow;
+
   ShardGuide(Shelves shelves) {
     earlyAborts = shelves.create();
     queries = new OpenQueries(shelves);
+  }
+
+  void thinned(List<Stored.Stretch> stretches) {
+    stretches.forEach(it -> thinnedBelow = Math.max(thinnedBelow, it.below()));
   }
 
   @Override
@@ -109,6 +116,7 @@ final class ShardGuide implements Guide<ShardModel> {
           lineage.take(Move.of("age shard " + shard, shard));
         }
       }
+      case Disk.Put(_, Stored.Thinned thinned) -> thinned(thinned.stretches());
       case Disk.Delete(Bytes row) when RowKeys.isId(row) ->
           forget(shard, RowKeys.keyIn(row), lineage);
       default -> {}
@@ -230,9 +238,10 @@ final class ShardGuide implements Guide<ShardModel> {
             .choosing(vote == Vote.Refused.BUSY));
   }
 
-  private static void explainForgotten(Ref<?> asker, PartName part, Steering<ShardModel> lineage) {
+  private void explainForgotten(Ref<?> asker, PartName part, Steering<ShardModel> lineage) {
     String tell = ", and tell " + asker + " about " + part;
-    if (!lineage.tryTo(Move.of("thin" + tell, part.attempt()))) {
+    if (part.attempt().stamp() >= thinnedBelow
+        || !lineage.tryTo(Move.of("thin" + tell, part.attempt()))) {
       lineage.take(Move.of("forget" + tell, part.attempt()));
     }
   }

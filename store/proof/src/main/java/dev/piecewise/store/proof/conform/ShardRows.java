@@ -8,8 +8,10 @@ import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.SlotMarks;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.model.Contents;
@@ -20,6 +22,7 @@ import dev.piecewise.store.participant.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Turns the rows of one shard's table into the starting state of its lineage's model. */
 final class ShardRows {
@@ -29,6 +32,7 @@ final class ShardRows {
   private final Shelf<Attempt, Vote> votes;
   private final List<Past.Undecided> undecided = new ArrayList<>();
   private Stored.Watermarks marks = new Stored.Watermarks(0, 0, 0);
+  private List<Stored.Stretch> stretches = List.of();
   private Stored.Deed deed;
   private Judge judge;
 
@@ -68,6 +72,7 @@ final class ShardRows {
           judge = new Judge(number, judge.generationsKept(), expiredBelowMillis);
       case Stored.LastLoss _ -> throw new Lost("the shard masks its versions since a recovery");
       case Stored.Watermarks stored -> marks = stored;
+      case Stored.Thinned stored -> stretches = stored.stretches();
       case Stored.Deed stored -> deed = stored;
       default -> {}
     }
@@ -78,7 +83,8 @@ final class ShardRows {
     return slots.contains(Slots.of(RowKeys.keyIn(row.key())));
   }
 
-  void finish() {
+  void finish(ShardGuide guide) {
+    guide.thinned(stretches);
     model.resume(
         new Past(
             shard,
@@ -87,6 +93,13 @@ final class ShardRows {
             judge,
             new Past.Marks(marks.forgottenBelow(), marks.sealedBelow(), marks.votedBelow()),
             votes,
-            undecided));
+            undecided,
+            stretches.stream().flatMap(ShardRows::clearIn).toList()));
+  }
+
+  private static Stream<Fellow.Clear> clearIn(Stored.Stretch stretch) {
+    var kept = new SlotMarks();
+    stretch.kept().forEach(slots -> kept.raise(slots, 1));
+    return kept.below(1).stream().map(it -> new Fellow.Clear(it, stretch.from(), stretch.below()));
   }
 }

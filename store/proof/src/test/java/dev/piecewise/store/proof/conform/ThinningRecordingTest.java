@@ -10,7 +10,6 @@ import dev.piecewise.checker.conform.Unexplained;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Shelf;
 import dev.piecewise.machine.Shelves;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.Op;
@@ -23,7 +22,6 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.shard.model.Past;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.participant.RowKeys;
@@ -44,42 +42,82 @@ class ThinningRecordingTest {
 
   private final ShardModel model =
       new ShardModel(MAP, 0, new ShardModel.Aging(1, 2, true), Shelves.IN_MEMORY);
-  private final Follower shard =
-      new Guided<>("shard", ShardGuide.BOUNDARY, model, new ShardGuide(Shelves.IN_MEMORY));
+  private final ShardGuide guide = new ShardGuide(Shelves.IN_MEMORY);
+  private final Follower shard = new Guided<>("shard", ShardGuide.BOUNDARY, model, guide);
   private long stamp;
 
   @Test
   void aVoteThatAnotherShardMayNeedMustBeKept() {
     commit(ACROSS);
-    assertThatThrownBy(() -> tellForgotten(ACROSS)).isInstanceOf(Unexplained.class);
+    log(thinned(2, List.of()));
+    assertMustNotBeForgotten(ACROSS);
   }
 
   @Test
   void itMayGoOnceThatShardIsClear() {
     commit(ACROSS);
     add(REPLICA, Kind.TOOK, REPLICA.as(Fellow.SHARD), new Fellow.Clear(OTHERS, 0, 2));
+    log(thinned(2, List.of()));
     tellForgotten(ACROSS);
   }
 
   @Test
   void aVoteThatNoOtherShardNeedsMayGo() {
     commit(List.of(PART.slot()));
+    log(thinned(2, List.of(OTHERS)));
     tellForgotten(List.of(PART.slot()));
   }
 
   @Test
+  void butNotBeforeTheShardHasThinnedThatFar() {
+    commit(List.of(PART.slot()));
+    log(thinned(1, List.of(OTHERS)));
+    assertMustNotBeForgotten(List.of(PART.slot()));
+  }
+
+  @Test
   void aVoteThatWasNeverCastLooksLikeOneThatWasThinned() {
+    log(thinned(2, List.of(OTHERS)));
     tellForgotten(ACROSS);
   }
 
   @Test
+  void butNotInAShardThatHasThinnedNothing() {
+    assertMustNotBeForgotten(ACROSS);
+  }
+
+  @Test
   void theOtherShardMayHaveBeenClearBeforeTheRecordingBegan() {
-    Shelf<Attempt, Vote> votes = Shelves.IN_MEMORY.create();
-    votes.put(ATTEMPT, YES);
-    Span slots = MAP.ranges().getFirst().slots();
-    var marks = new Past.Marks(0, 2, 2);
-    model.resume(new Past(0, slots, List.of(), Judge.first(1), marks, votes, List.of()));
+    beginWithAVoteAnd(thinned(2, List.of()));
     tellForgotten(ACROSS);
+  }
+
+  @Test
+  void ifItWasNotAnEarlierVoteMustBeKeptToo() {
+    beginWithAVoteAnd(thinned(2, List.of(OTHERS)));
+    assertMustNotBeForgotten(ACROSS);
+  }
+
+  private static Disk.Put thinned(long below, List<Span> kept) {
+    var stretch = new Stored.Stretch(0, below, kept);
+    return new Disk.Put(Bytes.of("thinned"), new Stored.Thinned(List.of(stretch), 0, 0));
+  }
+
+  private void beginWithAVoteAnd(Disk.Put thinned) {
+    Span slots = MAP.ranges().getFirst().slots();
+    var rows = new ShardRows(0, slots, Judge.first(1), model, Shelves.IN_MEMORY);
+    rows.add(new Disk.Row(Bytes.of("marks"), new Stored.Watermarks(0, 2, 2)));
+    rows.add(new Disk.Row(RowKeys.vote(ATTEMPT), new Stored.Cast(YES, ACROSS)));
+    rows.add(new Disk.Row(thinned.key(), thinned.value()));
+    rows.finish(guide);
+  }
+
+  private void log(Disk.Put row) {
+    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Committed(0, List.of(row)));
+  }
+
+  private void assertMustNotBeForgotten(List<Integer> slots) {
+    assertThatThrownBy(() -> tellForgotten(slots)).isInstanceOf(Unexplained.class);
   }
 
   private void commit(List<Integer> slots) {
@@ -87,8 +125,7 @@ class ThinningRecordingTest {
     if (slots.size() == 1) {
       add(REPLICA, Kind.NOTED, REPLICA, ATTEMPT);
     }
-    var vote = new Disk.Put(RowKeys.vote(ATTEMPT), new Stored.Cast(YES, slots));
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Committed(0, List.of(vote)));
+    log(new Disk.Put(RowKeys.vote(ATTEMPT), new Stored.Cast(YES, slots)));
     add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(ATTEMPT, PART.slot(), YES));
     add(REPLICA, Kind.TOOK, REPLICA, new Shard.Decide(ATTEMPT, true));
   }

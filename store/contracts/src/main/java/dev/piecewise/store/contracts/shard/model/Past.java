@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Shelf;
 import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Judge;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
@@ -14,6 +15,7 @@ import java.util.List;
  * recording starts from this.
  *
  * @param gifts what it has handed over
+ * @param cleared what it had heard when it thinned its votes
  */
 public record Past(
     int shard,
@@ -22,7 +24,8 @@ public record Past(
     Judge judge,
     Marks marks,
     Shelf<Attempt, Vote> votes,
-    List<Undecided> undecided) {
+    List<Undecided> undecided,
+    List<Fellow.Clear> cleared) {
   /** Below these stamps, votes are forgotten, are cast no more, and have ever been cast. */
   public record Marks(long forgottenBelow, long sealedBelow, long votedBelow) {}
 

@@ -112,6 +112,7 @@ public final class ShardModel implements SharedModel<Object> {
     pasts.add(past);
     lineage.resume(past);
     watermarks.resume(past);
+    past.cleared().forEach(clearances::heard);
     for (Past.Undecided undecided : past.undecided()) {
       Part part = undecided.prepare().part();
       Ballot ballot = ballot(new PartName(undecided.prepare().attempt(), part.slot()));
@@ -321,12 +322,8 @@ public final class ShardModel implements SharedModel<Object> {
     return !isKeptForFellows(ballot) || othersAreClear(ballot, ballot.prepare.slots());
   }
 
-  /** Not a vote from the past, whose slots may have been called clear before the model began. */
-  private boolean isKeptForFellows(Ballot ballot) {
-    return ballot.vote != null
-        && !(ballot.vote instanceof Vote.No)
-        && pasts.stream().allMatch(past -> past.voteOn(ballot.name()) == null)
-        && ballot.prepare != null;
+  private static boolean isKeptForFellows(Ballot ballot) {
+    return ballot.vote != null && !(ballot.vote instanceof Vote.No) && ballot.prepare != null;
   }
 
   private boolean othersAreClear(Ballot ballot, List<Integer> slots) {
