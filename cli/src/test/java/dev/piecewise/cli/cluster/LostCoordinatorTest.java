@@ -38,13 +38,10 @@ class LostCoordinatorTest {
             TestCluster.start(dir, 3, 8, "--coordinators", "1", "--sync-delay", "10000");
         var load = new Background(cluster);
         var doomed = cluster.connect(DOOMED);
-        var resender =
-            new Courier(
-                List.of(cluster.forClients().nodes().get(DOOMED)), 0, TestCluster.PATIENCE);
         var survivors =
             new Courier(cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
       load.awaitCommits();
-      beginWrites(cluster, doomed, resender);
+      beginWrites(doomed);
       switch (fate) {
         case KILLED -> cluster.kill(DOOMED);
         case PAUSED -> cluster.pause(DOOMED);
@@ -69,25 +66,14 @@ class LostCoordinatorTest {
     }
   }
 
-  /**
-   * Returns with one round of writes acknowledged, and the others under way. On a machine too slow
-   * for the load the coordinator sheds some, and those of the first round are sent to it again.
-   */
-  private static void beginWrites(TestCluster cluster, Client coordinator, Courier resender)
-      throws IOException {
+  /** Returns with one round of writes acknowledged, and the others under way. */
+  private static void beginWrites(Client coordinator) throws IOException {
     for (int round = 0; round < ROUNDS; round++) {
       for (int group = 0; group < GROUPS; group++) {
         coordinator.send(write(group, "round-" + round));
       }
       for (int group = 0; round == 0 && group < GROUPS; group++) {
-        Reply reply = coordinator.receive();
-        boolean shed =
-            reply instanceof Reply.Failure(String text)
-                && text.startsWith("TRYAGAIN")
-                && cluster.marks("refused: overload", DOOMED)
-                        + cluster.marks("refused: slow shard", DOOMED)
-                    > 0;
-        assertThat(shed ? resender.call(write(group, "round-0")) : reply).isEqualTo(COMMITTED);
+        assertThat(coordinator.receive()).isEqualTo(COMMITTED);
       }
     }
     coordinator.receive();

@@ -372,7 +372,7 @@ final class AdmissionControl {
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
         waitingWeight,
-        waitingByClient.size(),
+        waitingByClient,
         clientsResend(),
         shed,
         open -> {

@@ -95,11 +95,11 @@ final class AdmissionQueue {
    * Hands over the requests that have waited for too long.
    *
    * @param length that of all the coordinator's queues together, since a bulk load moves among them
-   * @param clients how many have a request in any of them
+   * @param clients those that have requests in any of them, and how many
    */
   void tick(
       int length,
-      int clients,
+      Map<Ref<?>, Integer> clients,
       boolean clientsResend,
       ShedClients shed,
       Consumer<OpenRequest> refuse) {
@@ -131,7 +131,8 @@ final class AdmissionQueue {
    * stops growing when every connection has all the calls open that it may. Without them it takes
    * several growths, since a bulk load that is heavier than the others causes one too.
    */
-  private void shedIfOverloaded(int length, int clients, boolean clientsResend, ShedClients shed) {
+  private void shedIfOverloaded(
+      int length, Map<Ref<?>, Integer> clients, boolean clientsResend, ShedClients shed) {
     int longTicks = clientsResend ? shedding.longTicksWithResends() : shedding.longTicks();
     int longestWait = 0;
 
@@ -150,13 +151,18 @@ final class AdmissionQueue {
       peakLength = 0;
       return;
     }
-    noteClients(clients);
+    noteClients(clients.size());
     noteLength(length);
     if (clientsResend
         ? growths > 0 || longestWait >= 2 * longTicks
         : growths >= GROWTHS_IN_OVERLOAD) {
-      late.forEach(shed::add);
+      late.stream().filter(client -> !isModest(client, clients)).forEach(shed::add);
     }
+  }
+
+  /** Where everything is slow, even a few requests wait long. To refuse them would cure nothing. */
+  private boolean isModest(Ref<?> client, Map<Ref<?>, Integer> clients) {
+    return clients.size() <= shedding.few() && clients.get(client) <= shedding.few();
   }
 
   /** A loader that joins brings a queue as long as the others', and that is no growth. */

@@ -49,7 +49,7 @@ public record Settings(
       int slackMillis,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 4, 20));
+        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 4, 20, 32));
 
     /** A fixed limit, and no queue. */
     public static Admission fixed(int weight) {
@@ -70,10 +70,17 @@ public record Settings(
    * @param answerTicks after how long a read or a transaction with an id is then answered, though
    *     it has not ended. Three times the shards' usual delay is added
    * @param calmTicks for how long nothing must be refused before a client is no longer shed
+   * @param few a client with at most so many requests waiting is not shed, unless more clients than
+   *     that wait
    */
   public record Shedding(
-      int longTicks, int longTicksWithResends, int waitTicks, int answerTicks, int calmTicks) {
-    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0);
+      int longTicks,
+      int longTicksWithResends,
+      int waitTicks,
+      int answerTicks,
+      int calmTicks,
+      int few) {
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0, 0);
   }
 
   /** Patient enough that a client does not notice a change of leader. */

@@ -101,9 +101,13 @@ final class Crowd {
 
   /** A connection to each coordinator that keeps so many TXN calls open. */
   List<Stream> loadingConnections(int keptOpen) {
+    return connections(keptOpen, () -> spreadFrom(0));
+  }
+
+  List<Stream> connections(int keptOpen, Supplier<Stream> kind) {
     var connections = new ArrayList<Stream>();
     for (Rig rig : rigs) {
-      Stream stream = spreadFrom(0);
+      Stream stream = kind.get();
       stream.keptOpen = keptOpen;
       stream.connectedTo = rig;
       connections.add(stream);

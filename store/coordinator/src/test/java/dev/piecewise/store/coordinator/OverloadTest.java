@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.coordinator.Crowd.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +140,32 @@ class OverloadTest {
     crowd.run(2);
     assertThat(greedy.refused.size()).isPositive();
     assertThat(modest.refused.size()).isZero();
+  }
+
+  @Test
+  void norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong() {
+    crowd.lockMillis[0] = 5;
+    Stream greedy = crowd.touching(0);
+    greedy.perSecond = 1_500;
+    List<Stream> modest = crowd.connections(20, () -> crowd.touching(0));
+    crowd.run(8);
+    assertThat(greedy.refused).isNotEmpty();
+    for (Stream connection : modest) {
+      assertThat(connection.refused).isEmpty();
+      assertThat(percentile(connection.served, 50)).isGreaterThan(300);
+    }
+  }
+
+  @Test
+  void butAGreatManyModestOnesAre() {
+    var slow = new Crowd(500);
+    var modest = new ArrayList<Stream>();
+    for (int each = 0; each < 100; each++) {
+      modest.addAll(slow.loadingConnections(2));
+    }
+    modest.forEach(connection -> connection.resends = true);
+    slow.run(2);
+    assertThat(modest).anyMatch(connection -> !connection.refused.isEmpty());
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class Coordinators {
   static final Settings CROWDED =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Admission(2, 1, 1, 4, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2)),
+          new Settings.Admission(2, 1, 1, 4, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2, 0)),
           2,
           1,
           1,
@@ -53,7 +53,7 @@ public final class Coordinators {
   static final Settings SHEDDING =
       new Settings(
           Duration.ofMillis(1),
-          new Settings.Admission(1, 1, 1, 2, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 4)),
+          new Settings.Admission(1, 1, 1, 2, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 4, 0)),
           2,
           1,
           1,
@@ -81,7 +81,7 @@ public final class Coordinators {
   static final Settings QUEUEING_AND_SHEDDING =
       new Settings(
           TICK,
-          new Settings.Admission(1, 1, 0, 1, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2)),
+          new Settings.Admission(1, 1, 0, 1, 1 << 20, 0, new Settings.Shedding(1, 1, 1, 1, 2, 0)),
           0,
           1,
           1,
