@@ -6,7 +6,7 @@
 
 **Fix.** Such a count is answered `-TRYAGAIN`, since its sum would have some slots twice.
 
-**Test.** `CoordinatorTest.aCountDuringWhichARecoveryUndoesASplitIsRefused`.
+**Test.** `CoordinatorTest.aCountDuringWhichARecoveryUndoesASplitIsRefused`. The checks that count keys have no recovery, and there the monitor `NoJoins` still demands that shards are never joined.
 
 **Cost.** None.
 

@@ -352,6 +352,7 @@ less context. All are as strict. The review itself split a helper of `HostTest` 
 `LostCoordinatorTest` demanded `COMMITTED` at the first try for its first twenty writes. With ten busy loops on its two cores it got `-TRYAGAIN`. The coordinator had then refused 4,107 requests as
 "overload" or "slow shard", and none for any other reason: the background load was more than the machine could do, and it was shed as [wire.md](../docs/wire.md) says. So the test was wrong. A write of the first round that is
 answered `-TRYAGAIN` or `-INDOUBT` now goes to the same coordinator again, with the same id, and must still end `COMMITTED` before the fault. The load, the fault and all that is demanded after it are the same. Under twelve busy loops it sent 23 writes again, and passed.
+That judgement was wrong, and the change has been [undone](#made-strict-again).
 
 `BacklogTest.everyThreadStandsStill` is unchanged. Its 945 ms, against a limit of 1,000, are virtual time: three runs on quiet cores and one on a crowded core all gave 945.433 ms and 269,173 messages.
 
@@ -451,7 +452,7 @@ The patch `move-ordered-before-hosts-are-ready` follows the code, and plants the
 
 # A last independent review of those changes
 
-It judged by reading, and planted no bugs.
+It judged by reading, and planted no bugs. What it found weaker has since been [made strict again](#made-strict-again).
 
 | Change | Judgement |
 |---|---|
@@ -464,4 +465,43 @@ It judged by reading, and planted no bugs.
 | The assertion "shards are never joined" | Rightly removed, since [it was false](bug-174-count-across-a-recovery.md). But a wrong span without a recovery is now a silent `-TRYAGAIN`, which no check forbids |
 
 The same kind of review found the changes for B180 as strict, and also that B126's script now has a heap of 512 MiB, on which it shows. It no longer covers the standard heap.
-Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+Two changes were reviewed only [later](#the-two-changes-that-had-no-review). The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+# Made strict again
+
+These replace what is said above about the same tests. Their author wrote none of the changes that they undo. Nobody else has checked them.
+
+| Test | Now | Evidence |
+|---|---|---|
+| `LostCoordinatorTest` | It is the file of faa236d again. The fault was the system's, which shed a modest client for the load of others ([B195](bug-195-modest-client-is-shed.md)) | Under twelve busy loops it failed two runs of four before the fix, and none of six after it |
+| The audit's `Change.move` | It passes over no status. The form of faa236d was wrong in one case: from an old map it ordered a move to a removed node, which the store must refuse, and then blamed the store. If the status may be out of date, a holder now takes that node's place, and the move must end like any other. Every other move is drawn as at faa236d | `ChangeTest` demands a move from each of its statuses, where it demanded a `Miss` from three |
+| `ShardModel.mayThin`, in `conform` | It is used only for stamps that the lineage's log or starting rows show as thinned. All other stamps, and so all of a recording without thinning, are judged by the rule of faa236d. A vote from before the recording is no longer exempt: the starting rows say which slots were clear | `ThinningRecordingTest` has three more cases that must be refused. Its old cases now log their thinning |
+| "Shards are never joined" | The monitor `NoJoins` demands it of every count that a coordinator is given, in the four checks that count keys: `coordinator.refines.sweeps`, `.sweeps-in-a-split` and both `store.prompt` checks. None of them has a recovery. It cannot be an assertion of the coordinator, which may never hear of the split or of its undoing | A coordinator that skips a slot is caught by that name |
+| `WideAttemptTest` | With whole links, each shard must have decided all the attempts that it asked about before it asks about another, and the questions are counted exactly. The first form counted one attempt's questions in 200 ms, which demanded the idle wait that [kept keys locked](bug-126-wide-reads-stall-a-node.md) | A shard that asks about all the rest after its first decision fails this case, and no other |
+
+`OverloadTest` has two more cases, and `Crowd` and `Simulation` have helpers for the new demands. The checks' settings spare no client, so their states are as they were.
+
+Two things still differ from faa236d:
+
+- For a stamp that is thinned, a coordinator may be told `Forgotten` of a no, of a vote within one shard, and of a vote that was never cast. To delete those is the fix of [B40](bug-40-votes-fill-disks.md), so the old rule is false there. Every check that existed at faa236d still has the old rule.
+- On real processes a wrong span gives `-TRYAGAIN`, and no longer stops the node. The audit's census and the tests that send `DBSIZE` all demand a number, so they fail if it lasts, and `conform` judges each span.
+
+# The two changes that had no review
+
+An independent review read both, and planted their bugs.
+
+**The watched key of `RestoreTest`** is as strict as `b` was. An attempt in doubt may hold `b` until `recover`, so a refused `WATCH` was a right answer. The new key is also the better witness:
+if that attempt commits, it ends a watch on `b` without any mask, whereas nothing writes `{b}free`. With the mask taken from shards that were not restarted by force, both tests that watch it fail, because `EXEC` runs.
+The watch on a key that has itself lost a write is in `ReconciliationTest`.
+
+**The 29 traces that changed since 09008ed6** each still show their bug. Each was replayed with its patch: every step was possible, and the run ended in the violation that the trace names.
+The 27 older ones name the same check, violation and blame as before, and where progress is violated the same messages go on for ever.
+
+| Traces | Judgement |
+|---|---|
+| Seventeen, eight of them replication's | The same kinds of step in the same order. Only the fields of messages differ, and the patches that changed plant the same condition |
+| `write-under-a-forgotten-stamp` | The same run, with one delivery earlier |
+| `handover-to-an-empty-disk` | A new run with the same cause: node 0 loses its disk, and is then handed the lead |
+| `copy-of-a-salvage-clears-an-old-log`, `followers-forget-what-the-leader-has-not-synced` | They are new. In the first a replica is cleared after its client has taken a copy. In the second a follower deletes an entry that its crashed leader lacks |
+| `sole-member-counts-an-old-support`, `former-replicas-elect-a-leader`, `live-node-is-declared-lost`, `credits-withhold-each-other`, `deposed-leader-commits-its-decline`, `forgotten-attempt-is-never-decided`, `repeated-split-copies-attempts-without-rows` | New runs with unchanged patches. Their last steps fit their bugs; the rest was not read step by step |
+| `old-disks-take-a-shard-back` | A new run, whose patch takes out two rules. As judged above, the trace alone no longer guards the floor, and `store.former-replicas.moved-back` does |

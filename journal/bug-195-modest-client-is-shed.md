@@ -1,0 +1,13 @@
+# B195. A client with twenty calls open was shed for the load of others
+
+**How it showed.** With twelve busy loops on its two cores, `LostCoordinatorTest` got `-TRYAGAIN` for one of its first twenty writes, in two runs of four. The test had once been taught to send them again, and an independent review found it weaker for that.
+
+**Cause.** The background load was more than the machine could do, so it was shed, and it sent its ids again. The coordinator then shed every client whose oldest call had waited for 300 ms, however little that client had asked for.
+On so slow a machine twenty wide writes take a second even in their fair turns. One refusal came after 324 ms. It cured nothing, since that client was sending no more.
+
+**Fix.** A client with at most 32 requests waiting is not shed, unless more than 32 clients wait at that coordinator. So at most 1,024 requests are spared, and a crowd of small clients is shed as before.
+
+**Tests.** `OverloadTest.norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong` fails without the fix, and `butAGreatManyModestOnesAre` guards the exception.
+`LostCoordinatorTest` is as it first was. Under the same twelve loops it passed six runs of six, and its twenty writes took 1.1 to 3.2 s.
+
+**Cost.** Under overload such a client waits for its turns, where it used to be refused early. It is still refused if its queue stands still for 4 s, or if the queues are full. The overload benchmark was not run again.
