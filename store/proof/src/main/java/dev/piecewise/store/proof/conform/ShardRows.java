@@ -31,6 +31,7 @@ final class ShardRows {
   private final ShardModel model;
   private final Shelf<Attempt, Vote> votes;
   private final List<Past.Undecided> undecided = new ArrayList<>();
+  private final List<Long> noted = new ArrayList<>();
   private Stored.Watermarks marks = new Stored.Watermarks(0, 0, 0);
   private List<Stored.Stretch> stretches = List.of();
   private Stored.Deed deed;
@@ -72,7 +73,11 @@ final class ShardRows {
           judge = new Judge(number, judge.generationsKept(), expiredBelowMillis);
       case Stored.LastLoss _ -> throw new Lost("the shard masks its versions since a recovery");
       case Stored.Watermarks stored -> marks = stored;
-      case Stored.Thinned stored -> stretches = stored.stretches();
+      case Stored.ForgettingProgress it -> noted.addAll(List.of(it.nextSeal(), it.lastSeal()));
+      case Stored.Thinned stored -> {
+        stretches = stored.stretches();
+        noted.add(stored.sharedBelow());
+      }
       case Stored.Deed stored -> deed = stored;
       default -> {}
     }
@@ -91,7 +96,7 @@ final class ShardRows {
             slots,
             deed == null ? List.of() : deed.gifts(),
             judge,
-            new Past.Marks(marks.forgottenBelow(), marks.sealedBelow(), marks.votedBelow()),
+            new Past.Marks(marks.forgottenBelow(), marks.sealedBelow(), marks.votedBelow(), noted),
             votes,
             undecided,
             stretches.stream().flatMap(ShardRows::clearIn).toList()));

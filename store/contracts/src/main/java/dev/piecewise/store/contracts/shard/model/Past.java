@@ -26,8 +26,12 @@ public record Past(
     Shelf<Attempt, Vote> votes,
     List<Undecided> undecided,
     List<Fellow.Clear> cleared) {
-  /** Below these stamps, votes are forgotten, are cast no more, and have ever been cast. */
-  public record Marks(long forgottenBelow, long sealedBelow, long votedBelow) {}
+  /**
+   * Below these stamps, votes are forgotten, are cast no more, and have ever been cast.
+   *
+   * @param noted other stamps that the shard has stored, and may yet name to its fellows
+   */
+  public record Marks(long forgottenBelow, long sealedBelow, long votedBelow, List<Long> noted) {}
 
   /** Who asked is not remembered, so the request's client is null. */
   public record Undecided(Shard.Prepare prepare, Judge voter) {}

@@ -37,6 +37,7 @@ final class Watermarks {
   void resume(Past past) {
     marks.addAll(List.of(past.marks().sealedBelow(), past.marks().votedBelow()));
     marks.add(past.marks().forgottenBelow());
+    marks.addAll(past.marks().noted());
     marks.remove(0L);
     sealed.raise(past.slots(), past.marks().sealedBelow());
     settled.raise(Span.ALL, past.marks().forgottenBelow());
