@@ -3,10 +3,10 @@
 **How it showed.** `ConformTest` failed once: a shard asked for a seal one below its first watermark, and the model could not choose that stamp. It was found while some tests were made strict again.
 
 **Cause.** A shard stores the seals of its last and next period, and goes on with them after a restart. The model began with the three watermarks only. The stored seal is usually one of those, but not if the shard voted
-on a later stamp within the period. The stamp from which a shard that has been split calls itself clear was missing in the same way. The failed recording was not kept, so this cause comes from the message and the code.
+on a later stamp within the period. The stamp from which a shard that has been split calls itself clear was missing in the same way.
 
 **Fix.** The model also begins with those stored stamps.
 
-**Test.** Three cases of `StoredStampsRecordingTest` fail without the fix. The fourth demands that any other stamp is still refused.
+**Test.** Three cases of `StoredStampsRecordingTest` fail without the fix. The fourth demands that any other stamp is still refused. On real processes, two writes 1.2 s apart, a stop, and a start with `--record` gave the same failure, and that recording passes with the fix.
 
 **Cost.** None. The store is unchanged.
