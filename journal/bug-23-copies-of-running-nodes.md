@@ -25,10 +25,11 @@ balances of 100 and 100 had become 100 and 130.
 - The canvass ends once the silent nodes are too few to have committed a write of any shard. It needs no leader anywhere. `recover` ends the wait for the nodes that it is told are lost.
 - One objection from a replica that has kept running stops the election. `status` says `uncorroborated`, and `recover` forces that shard and lists what is half applied.
 - A restarted replica may be of an abandoned history, so its objection stops nothing. It only makes the canvass wait for that replica's silent fellows.
+- Such a candidate also has its own citations corroborated afresh, even if it has kept running. A leader that has kept running counts restarted followers only once they have elected it, so it cannot skip either step.
 
-`CitationsTest` has three cases for this rule, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
+`CitationsTest` has seven cases for these rules, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
 The script that read balances of 100 and 130 now gets `-TRYAGAIN`.
-**It costs availability:** while two nodes of any one shard are silent, no other shard comes back from a restart of most of its replicas. One silent node delays nothing. Each such restart takes 0.1 to 0.2 s longer, by the canvass's timer. The peer format is now 5.
+**It costs availability:** while two nodes of any one shard are silent, no other shard comes back from a restart of most of its replicas. One silent node delays nothing. A leader whose two followers have restarted stands for election again. Each such restart takes 0.1 to 0.2 s longer, by the canvass's timer. The peer format is now 5.
 
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
 The second passed before the last changes to the fix, and two later runs on an overloaded machine were cut off after 140 s or more, without a verdict.
@@ -61,3 +62,5 @@ other log, which takes no requests from afar, and every restart of all stopped. 
 A second review, of the citations, found and fixed a false stop, [B145](bug-145-two-moves-wait-for-each-other.md).
 A third, on real processes, found [B147](bug-147-questions-swamp-a-restart.md). Its 16 rounds of restarts under transfers, splits and moves all healed with exact balances. Of nine sets of staggered snapshots, seven served exact balances, and two stopped until `recover`.
 By reading, it also found that a candidate which is no member of the group needs no vote of its own, and so skipped the rule. [B146's fix](bug-146-old-members-elect-in-mid-move.md) makes it need its own (`CitationsTest.norUnderACandidateThatNeedsNoVoteOfItsOwn`, which fails without that).
+An independent test broke the first canvass on four nodes. The restored disks also held two replicas of the other shard, whose third replica was paused during the canvass. That one had kept running, so it went on without corroboration.
+The last rule of the canvass closes that (`CitationsTest.aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsCitations`, which fails without it).

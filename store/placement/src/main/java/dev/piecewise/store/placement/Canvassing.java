@@ -50,11 +50,6 @@ final class Canvassing {
   private long pauseMillis;
 
   void await(Citation end, Chart chart, Context context) {
-    if (end.shard() == Group.DIRECTORY) {
-      // Nothing cites it, and no repair of a shard could begin without it.
-      tell(end, false, context);
-      return;
-    }
     forget(end.shard());
     queued.put(end.shard(), end);
     if (pauseMillis == 0) {

@@ -21,7 +21,7 @@ final class Citations {
 
   private final TreeMap<Integer, Citation> latest = new TreeMap<>();
 
-  /** The shards that have shown, since this replica started, that they hold their latest. */
+  /** The shards that have shown, since it was last in doubt, that they hold their latest. */
   private final TreeSet<Integer> corroborated = new TreeSet<>();
 
   /** Whether the owner knows of all the others. */
@@ -52,6 +52,11 @@ final class Citations {
         .filter(end -> latest.containsKey(end.shard()) && end.fallsShortOf(latest.get(end.shard())))
         .map(Citation::shard)
         .toList();
+  }
+
+  void doubt() {
+    corroborated.clear();
+    asked = false;
   }
 
   void askOnce(Context context) {

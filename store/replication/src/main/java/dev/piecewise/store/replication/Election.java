@@ -2,13 +2,11 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -36,9 +34,6 @@ final class Election {
   private final Standing self;
   private final StoredLog log;
 
-  /** The shard as which other logs cite this one, if they do. */
-  private final OptionalInt shard;
-
   /** Who is in favour in this phase, this replica included. */
   private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
 
@@ -49,17 +44,13 @@ final class Election {
    */
   private boolean contradicted;
 
-  /** Whether it has asked, since it last had a leader, if other logs depend on more than it has. */
-  private boolean canvassing;
-
-  /** Whether it has since heard that none does. */
+  /** Whether it has heard, since it last had a leader, that no other log depends on more. */
   private boolean unchallenged;
 
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
   private long retryMillis;
 
-  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log, OptionalInt shard) {
-    this.shard = shard;
+  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log) {
     this.timing = timing;
     this.self = self;
     this.log = log;
@@ -85,7 +76,7 @@ final class Election {
   /** There is a leader, and the caller takes over the timer. */
   void end() {
     contradicted = false;
-    canvassing = false;
+    self.endResuming();
     unchallenged = false;
     enter(Phase.WAITING);
     retryMillis = timing.retry().toMillis();
@@ -178,21 +169,24 @@ final class Election {
         && !self.isForced();
   }
 
-  /** All the disks may have gone back together, which only another shard could know. */
-  private boolean awaitsCanvass(Context context) {
-    if (unchallenged || !restsOnDisksAlone()) {
+  /** The disks may have gone back together, which only a comparison with other shards can show. */
+  private boolean awaitsOtherShards(Context context) {
+    if (!restsOnDisksAlone() || self.citableEnd().isEmpty()) {
       return false;
     }
-    if (!canvassing && logEnd().isPresent()) {
-      canvassing = true;
-      context.send(context.self(Log.OWNER), new Log.Resuming(logEnd().orElseThrow()));
+    if (!self.isResuming()) {
+      self.beginResuming();
+      context.send(context.self(Log.OWNER), new Log.Resuming(self.citableEnd().orElseThrow()));
+      log.citations().askOnce(context);
     }
-    return canvassing;
+    return !unchallenged || !self.isCorroborated();
   }
 
   /** An objection stands until there is a leader, since the objector may fail meanwhile. */
   void onCanvassed(Log.Canvassed outcome, Context context) {
-    if (canvassing && !outcome.missesWrites() && logEnd().equals(Optional.of(outcome.end()))) {
+    if (self.isResuming()
+        && !outcome.missesWrites()
+        && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
       onStandingChanged(context);
     }
@@ -200,11 +194,7 @@ final class Election {
 
   /** Whether another shard depends on a write that this log lacks, or may do so. */
   boolean mayMissWrites() {
-    return canvassing && !unchallenged;
-  }
-
-  private Optional<Citation> logEnd() {
-    return shard.isPresent() ? log.end(shard.getAsInt()) : Optional.empty();
+    return self.isResuming() && !unchallenged;
   }
 
   private boolean isTrustedAndInFavour(int node) {
@@ -311,7 +301,7 @@ final class Election {
       context.mark("restarted members wait for their guests");
       return false;
     }
-    return isQuorum && !awaitsCanvass(context);
+    return isQuorum && !awaitsOtherShards(context);
   }
 
   /** A process that was replaced and has started again lacks all that its replacement promised. */

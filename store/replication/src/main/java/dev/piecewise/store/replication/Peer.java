@@ -107,6 +107,10 @@ final class Peer {
                 .allMatch(log.members()::includes));
   }
 
+  boolean awaitsElection() {
+    return witness != null && !voted && !isTrusted() && self.needsElectionToCountSuspects();
+  }
+
   void meetVoter(Witness voter, Disk disk) {
     meet(voter, disk);
     voted = true;

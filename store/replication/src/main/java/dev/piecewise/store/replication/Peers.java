@@ -69,7 +69,8 @@ final class Peers {
         : at(node).isUnlisted()
             || at(node).isFenced()
             || at(node).objects()
-            || at(node).awaitsGuests();
+            || at(node).awaitsGuests()
+            || at(node).awaitsElection();
   }
 
   /** If most are, a later leader may have committed on the logs that they lost. */

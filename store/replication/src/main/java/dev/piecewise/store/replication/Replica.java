@@ -50,9 +50,12 @@ public final class Replica implements Machine<Object> {
     this(settings, place, true, OptionalInt.empty());
   }
 
-  /** The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. */
+  /**
+   * The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. A
+   * negative number is no shard's.
+   */
   public Replica(ReplicationSettings settings, long place, int shard) {
-    this(settings, place, true, OptionalInt.of(shard));
+    this(settings, place, true, shard < 0 ? OptionalInt.empty() : OptionalInt.of(shard));
   }
 
   private Replica(ReplicationSettings settings, long place, boolean hasOwner, OptionalInt shard) {
@@ -139,12 +142,12 @@ public final class Replica implements Machine<Object> {
   @Override
   public void start(Context context) {
     log = new StoredLog(place, context.disk());
-    self = new Standing(log, context);
+    self = new Standing(log, shard, context);
     if (!hasOwner) {
       self.becomeListed(new Log.Listed(0, List.of()));
     }
     client = new Delivery(settings, log);
-    election = new Election(settings.timing(), self, log, shard);
+    election = new Election(settings.timing(), self, log);
     restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
       election.start(context);

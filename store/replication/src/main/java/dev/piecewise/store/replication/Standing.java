@@ -4,10 +4,12 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.Origin;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /**
@@ -28,6 +30,10 @@ final class Standing {
   static final Bytes TERM = Bytes.of("term");
 
   private final StoredLog log;
+
+  /** The shard as which other logs cite this one, if they do. */
+  private final OptionalInt shard;
+
   private final int node;
   private final long incarnation;
   private long term;
@@ -41,7 +47,11 @@ final class Standing {
 
   private boolean forced;
 
-  Standing(StoredLog log, Context context) {
+  /** Whether it has had a quorum only with suspects, since it last had a leader. */
+  private boolean resuming;
+
+  Standing(StoredLog log, OptionalInt shard, Context context) {
+    this.shard = shard;
     this.log = log;
     node = context.self().node();
     incarnation = context.incarnation();
@@ -114,7 +124,34 @@ final class Standing {
 
   /** Whether other shards still have what its log depends on. A running log has no such doubts. */
   boolean isCorroborated() {
-    return epoch != Registration.NO_EPOCH || log.citations().areCorroborated();
+    return (epoch != Registration.NO_EPOCH && !resuming) || log.citations().areCorroborated();
+  }
+
+  /** The last place of its log, if other logs may cite it. */
+  Optional<Citation> citableEnd() {
+    return shard.isPresent() ? log.end(shard.getAsInt()) : Optional.empty();
+  }
+
+  boolean isResuming() {
+    return resuming;
+  }
+
+  /** The disks of other shards may have gone back with those of its fellows, or since it asked. */
+  void beginResuming() {
+    resuming = true;
+    log.citations().doubt();
+  }
+
+  void endResuming() {
+    resuming = false;
+  }
+
+  /**
+   * Whether suspects count only if they have elected it. A leader that has kept running must stand
+   * again, since only an election compares its log with those of the other shards.
+   */
+  boolean needsElectionToCountSuspects() {
+    return shard.isPresent() && isTrusted() && !forced;
   }
 
   /** The nodes that the topology says the log may count on. */

@@ -8,6 +8,8 @@ import dev.piecewise.store.replication.DrivenGroup.Backup;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One group commits what another has voted for. Then their disks go back to different moments. */
 class CitationsTest {
@@ -171,6 +173,36 @@ class CitationsTest {
     voter.restartAll();
     voter.restartAll();
     assertThat(voter.leader()).isPresent();
+  }
+
+  /** Its fellows' disks have gone back with the voter's, so nobody else knows of the commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsCitations(boolean stillLeads) {
+    putTheVoterBack();
+    List.of(1, 2).forEach(id -> citer.node(id).boot());
+    if (!stillLeads) {
+      citer.node(0).cutOff = true;
+      citer.node(0).beat(20);
+      citer.node(0).cutOff = false;
+    }
+
+    citer.run();
+
+    assertThat(citer.leader()).isEmpty();
+    assertThat(citer.node(0).status().uncorroborated()).isNotEmpty();
+  }
+
+  @Test
+  void whatWasCorroboratedBeforeALongWaitIsAskedAgain() {
+    citer.node(2).cutOff = true;
+    citer.restartAll();
+    putTheVoterBack();
+    citer.node(2).cutOff = false;
+    citer.node(2).boot();
+    citer.node(0).fire(Reminder.Plain.TIMEOUT);
+
+    assertThat(citer.leader()).isEmpty();
   }
 
   private void putTheVoterBack() {
