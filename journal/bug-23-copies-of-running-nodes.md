@@ -21,13 +21,13 @@ balances of 100 and 100 had become 100 and 130.
 
 **Fix, for a shard that keeps running.** Such a shard asks nothing, so the one that restarts has to ask it. Its old disks cannot say with whom it has had to do since, so it asks every shard.
 
-- A candidate that has a quorum only with restarted replicas first has its host canvass the cluster with the end of its log (`Canvassing`). Each replica answers whether it cites a later place.
+- A candidate that has a quorum only with restarted replicas first has its host canvass the cluster with the end of its log (`Canvassing`). Each replica answers whether it cites a later place, or one of another history.
 - The canvass ends once the silent nodes are too few to have committed a write of any shard. It needs no leader anywhere. `recover` ends the wait for the nodes that it is told are lost.
 - One objection from a replica that has kept running stops the election. `status` says `uncorroborated`, and `recover` forces that shard and lists what is half applied.
 - A restarted replica may be of an abandoned history, so its objection stops nothing. It only makes the canvass wait for that replica's silent fellows.
 - Such a candidate also has its own citations corroborated afresh, even if it has kept running. A leader that has kept running counts restarted followers only once they have elected it, so it cannot skip either step.
 
-`CitationsTest` has seven cases for these rules, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
+`CitationsTest` has eight cases for these rules, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
 The script that read balances of 100 and 130 now gets `-TRYAGAIN`.
 **It costs availability:** while two nodes of any one shard are silent, no other shard comes back from a restart of most of its replicas. One silent node delays nothing. A leader whose two followers have restarted stands for election again. Each such restart takes 0.1 to 0.2 s longer, by the canvass's timer. The peer format is now 5.
 
@@ -64,3 +64,5 @@ A third, on real processes, found [B147](bug-147-questions-swamp-a-restart.md). 
 By reading, it also found that a candidate which is no member of the group needs no vote of its own, and so skipped the rule. [B146's fix](bug-146-old-members-elect-in-mid-move.md) makes it need its own (`CitationsTest.norUnderACandidateThatNeedsNoVoteOfItsOwn`, which fails without that).
 An independent test broke the first canvass on four nodes. The restored disks also held two replicas of the other shard, whose third replica was paused during the canvass. That one had kept running, so it went on without corroboration.
 The last rule of the canvass closes that (`CitationsTest.aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsCitations`, which fails without it).
+It broke it in two more ways. A shard that had been corroborated before the restore, and was elected after it, kept the old answer (`whatWasCorroboratedBeforeALongWaitIsAskedAgain`).
+And a log of an abandoned history passed if its last origin had a higher index than the cited one, so origins are now compared by name (`norFromAnAbandonedHistoryThatHadComeFurther`).

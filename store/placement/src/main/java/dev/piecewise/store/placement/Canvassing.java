@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import java.time.Duration;
@@ -31,9 +32,9 @@ final class Canvassing {
   record Count() {}
 
   /** The ends of the logs in this round, and of those in the next, by shard. */
-  private final TreeMap<Integer, Citation> ends = new TreeMap<>();
+  private final TreeMap<Integer, Reach> ends = new TreeMap<>();
 
-  private final TreeMap<Integer, Citation> queued = new TreeMap<>();
+  private final TreeMap<Integer, Reach> queued = new TreeMap<>();
 
   /** The answers in this round, by shard and node. */
   private final TreeMap<Integer, Map<Integer, Post.Objections>> heard = new TreeMap<>();
@@ -49,7 +50,7 @@ final class Canvassing {
   /** That of the timer, or 0 between rounds. */
   private long pauseMillis;
 
-  void await(Citation end, Chart chart, Context context) {
+  void await(Reach end, Chart chart, Context context) {
     forget(end.shard());
     queued.put(end.shard(), end);
     if (pauseMillis == 0) {
@@ -127,9 +128,9 @@ final class Canvassing {
     context.setTimer(new Count(), Duration.ofMillis(millis));
   }
 
-  private static void tell(Citation end, boolean missesWrites, Context context) {
+  private static void tell(Reach reach, boolean missesWrites, Context context) {
     context.send(
-        Log.REPLICA.at(context.self().node(), Group.nameOf(end.shard())),
-        new Log.Canvassed(end, missesWrites));
+        Log.REPLICA.at(context.self().node(), Group.nameOf(reach.shard())),
+        new Log.Canvassed(reach.end(), missesWrites));
   }
 }

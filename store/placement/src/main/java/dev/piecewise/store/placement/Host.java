@@ -9,6 +9,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -234,9 +235,9 @@ public final class Host implements Machine<Object> {
               new Log.Corroborate(origin, node));
         }
       }
-      case Tenancy.Resuming(Citation end) -> canvassing.await(end, chart, context);
+      case Tenancy.Resuming(Reach reach) -> canvassing.await(reach, chart, context);
       case Post.Objections objections -> canvassing.hear(objections);
-      case Post.Canvass(List<Citation> ends, int node, long round) -> {
+      case Post.Canvass(List<Reach> ends, int node, long round) -> {
         var question = new Log.Canvass(ends, node, round);
         for (int group : tenants.staying()) {
           context.send(Log.REPLICA.at(context.self().node(), Group.nameOf(group)), question);

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -94,7 +95,7 @@ public final class Post {
   public record Holds(Citation place, int node) implements ToHost {}
 
   /** From a host, for every replica of a shard on the receiver. See {@code Log.Canvass}. */
-  public record Canvass(List<Citation> ends, int node, long round) implements ToHost {
+  public record Canvass(List<Reach> ends, int node, long round) implements ToHost {
     public Canvass {
       ends = List.copyOf(ends);
     }

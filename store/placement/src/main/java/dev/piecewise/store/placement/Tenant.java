@@ -55,7 +55,7 @@ public final class Tenant implements Machine<Object> {
           tellHost(new Tenancy.Uncorroborated(groupOf(context), cited), context);
       case Log.Holds(var place, int asker) ->
           context.send(Post.HOST.at(asker), new Post.Holds(place, context.self().node()));
-      case Log.Resuming(var end) -> tellHost(new Tenancy.Resuming(end), context);
+      case Log.Resuming(var reach) -> tellHost(new Tenancy.Resuming(reach), context);
       case Log.Objections(var against, boolean trusted, int asker, long round) ->
           context.send(
               Post.HOST.at(asker),

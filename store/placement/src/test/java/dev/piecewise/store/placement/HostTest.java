@@ -6,6 +6,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
@@ -121,7 +122,7 @@ class HostTest {
     List<Member> members = IntStream.range(0, 5).mapToObj(HostTest::member).toList();
     Host host =
         startOn(Chart.founding(members, List.of(0), ShardMap.even(List.of(List.of(0, 3, 4)))));
-    host.receive(new Tenancy.Resuming(END), context());
+    host.receive(new Tenancy.Resuming(new Reach(END, List.of(), 0)), context());
     return host;
   }
 

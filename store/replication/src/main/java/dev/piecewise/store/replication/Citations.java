@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -47,10 +48,10 @@ final class Citations {
   }
 
   /** The shards of those logs that have lost what this one cites. */
-  List<Integer> missingFrom(List<Citation> ends) {
+  List<Integer> missingFrom(List<Reach> ends) {
     return ends.stream()
-        .filter(end -> latest.containsKey(end.shard()) && end.fallsShortOf(latest.get(end.shard())))
-        .map(Citation::shard)
+        .filter(end -> latest.containsKey(end.shard()) && end.lacks(latest.get(end.shard())))
+        .map(Reach::shard)
         .toList();
   }
 

@@ -6,7 +6,6 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.Entry.Command;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -143,13 +142,7 @@ final class Delivery {
       tell(new Log.Lead(++reigns), context);
       if (shard.isPresent()) {
         Citation place = log.end(shard.getAsInt()).orElseThrow();
-        long forcedAt =
-            log.history().origins().stream()
-                .filter(Origin::forced)
-                .mapToLong(Origin::index)
-                .max()
-                .orElse(0);
-        tell(new Log.Begins(place, log.cited(), forcedAt), context);
+        tell(new Log.Begins(place, log.cited(), log.history().forcedAt()), context);
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -176,7 +177,8 @@ final class Election {
     }
     if (!self.isResuming()) {
       self.beginResuming();
-      context.send(context.self(Log.OWNER), new Log.Resuming(self.citableEnd().orElseThrow()));
+      Reach reach = log.history().reachTo(self.citableEnd().orElseThrow());
+      context.send(context.self(Log.OWNER), new Log.Resuming(reach));
       log.citations().askOnce(context);
     }
     return !unchallenged || !self.isCorroborated();

@@ -1,6 +1,8 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.log.Reach;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -71,6 +73,23 @@ public record History(List<Origin> origins) {
       count--;
     }
     return count == origins.size() ? this : new History(origins.subList(0, count));
+  }
+
+  /** The index of its last forced origin, or 0 if it remembers none. */
+  long forcedAt() {
+    return origins.stream().filter(Origin::forced).mapToLong(Origin::index).max().orElse(0);
+  }
+
+  /** That of a log with this history, which ends at this place. */
+  Reach reachTo(Citation end) {
+    long remembered = hasForgotten(0) ? origins.getFirst().index() : 0;
+    return new Reach(
+        end,
+        origins.stream()
+            .limit(origins.size() - 1)
+            .map(it -> Reach.nameOf(it.index(), it.incarnation()))
+            .toList(),
+        Math.max(remembered, forcedAt()));
   }
 
   Optional<Origin> last() {

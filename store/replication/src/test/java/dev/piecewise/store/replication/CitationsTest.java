@@ -166,6 +166,23 @@ class CitationsTest {
   }
 
   @Test
+  void norFromAnAbandonedHistoryThatHadComeFurther() {
+    write(voter, "more", 20);
+    voter.node(2).cutOff = false;
+    voter.restartAll();
+    List<Backup> abandoned = backUp(voter);
+    putTheVoterBack();
+    var other = new DrivenGroup();
+    write(other, new Commit(List.of(voter.leader().orElseThrow().begun)), 1);
+
+    voter.citing = other;
+    ALL.forEach(id -> voter.node(id).restore(abandoned.get(id)));
+    voter.restartAll();
+
+    assertThat(voter.leader()).isEmpty();
+  }
+
+  @Test
   void aRunningGroupDoesNotObjectToRestartsOrToOneOldDisk() {
     voter.citing = citer;
     voter.node(2).cutOff = false;

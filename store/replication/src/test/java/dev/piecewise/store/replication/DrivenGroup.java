@@ -7,6 +7,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -197,7 +198,7 @@ final class DrivenGroup {
       }
     }
 
-    private void canvass(Citation end) {
+    private void canvass(Reach end) {
       boolean missesWrites = false;
       if (citing != null) {
         citing.objections.clear();
@@ -205,7 +206,7 @@ final class DrivenGroup {
         missesWrites =
             citing.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
       }
-      replica.receive(new Log.Canvassed(end, missesWrites), this);
+      replica.receive(new Log.Canvassed(end.end(), missesWrites), this);
     }
 
     ReplicaStatus status() {

@@ -31,14 +31,6 @@ public record Citation(int shard, long originIndex, long originName, long term, 
     return origin().equals(other.origin()) && term >= other.term && position >= other.position;
   }
 
-  /**
-   * Whether a log that ends here has lost the other place. One from an earlier origin was looked
-   * for before the log went on from there.
-   */
-  public boolean fallsShortOf(Citation other) {
-    return origin().equals(other.origin()) ? !covers(other) : originIndex < other.originIndex;
-  }
-
   /** Of two citations of one shard, the one that stands for both. */
   public Citation orLater(Citation other) {
     return other.term > term || (other.term == term && other.position > position) ? other : this;

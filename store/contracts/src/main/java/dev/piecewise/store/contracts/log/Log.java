@@ -198,8 +198,7 @@ public final class Log {
   }
 
   /** From the owner, for a node: does this log depend on more than any of these others has? */
-  public record Canvass(List<Citation> ends, int node, long round)
-      implements Request, AboutCitations {
+  public record Canvass(List<Reach> ends, int node, long round) implements Request, AboutCitations {
     public Canvass {
       ends = List.copyOf(ends);
     }
@@ -247,7 +246,7 @@ public final class Log {
    * The replica could be elected from disks alone, with a log that ends here. It first needs to
    * know that no other log depends on more.
    */
-  public record Resuming(Citation end) implements ToOwner, AboutCitations {}
+  public record Resuming(Reach reach) implements ToOwner, AboutCitations {}
 
   /**
    * The answer to {@link Canvass}: the shards that lack what this replica cites.

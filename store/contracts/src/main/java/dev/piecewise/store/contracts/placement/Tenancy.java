@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.placement;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -63,7 +64,7 @@ public final class Tenancy {
   }
 
   /** The replica waits to hear whether another shard depends on more than its log has. */
-  public record Resuming(Citation end) implements ToLandlord {}
+  public record Resuming(Reach reach) implements ToLandlord {}
 
   /** The replica is durably erased and its machines have stopped, so they may be made anew. */
   public record Left(int group) implements ToLandlord {}
