@@ -4,6 +4,7 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Entry.Command;
 import dev.piecewise.store.replication.Entry.Mark;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class Leader {
   private final Peers peers;
   private final Succession succession;
   private final Understudy understudy;
+  private final Throttle throttle = new Throttle();
 
   /** The mark that opens this term. Earlier entries commit only together with it (§3.6.2). */
   private final long openingIndex;
@@ -92,9 +94,24 @@ final class Leader {
   }
 
   void propose(Object value, Context context) {
-    var command = new Command(value);
-    log.appendAfter(log.lastIndex(), List.of(command), context.disk());
-    context.soon(Reminder.Plain.FLUSH);
+    throttle.add(new Command(value));
+    appendProposals(context);
+  }
+
+  private void appendProposals(Context context) {
+    for (Command command = throttle.next(); command != null; command = throttle.next()) {
+      log.appendAfter(log.lastIndex(), List.of(command), context.disk());
+      context.soon(Reminder.Plain.FLUSH);
+    }
+    if (throttle.isHolding()) {
+      context.mark("writes slowed for a copy");
+    }
+  }
+
+  void onCopied(Log.Copied piece) {
+    if (peers.at(piece.copier()) != null) {
+      peers.at(piece.copier()).onCopied(piece);
+    }
   }
 
   void confirm(long id, Context context) {
@@ -214,6 +231,8 @@ final class Leader {
     if (successor == NOBODY) {
       Peer.News news = news();
       peers.all().forEach(peer -> peer.beat(news, context));
+      throttle.beat(peers.bytesPerBeat());
+      appendProposals(context);
       context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
     } else if (!client.isWhole()) {
       context.mark("lead left to a deputy");

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ final class Peer {
 
   /** The registration by which this leader has cleared that incarnation, until it knows. */
   private Registration cleared;
+
+  /** Null unless that incarnation has copied from this leader, and has yet to catch up. */
+  private Repair repair;
 
   private long roundSent;
   private long roundAnswered;
@@ -165,6 +169,19 @@ final class Peer {
     foreign = false;
     voted = false;
     cleared = null;
+    repair = null;
+  }
+
+  void onCopied(Log.Copied piece) {
+    if (repair == null) {
+      repair = new Repair(piece, log, settings.retention().graceBeats());
+    } else {
+      repair.onCopied(piece);
+    }
+  }
+
+  long bytesPerBeat() {
+    return repair != null && isReachable() ? repair.bytesPerBeat() : Repair.UNLIMITED;
   }
 
   /** Clears a suspect that holds its entry, once that has committed. Returns whether it did. */
@@ -220,6 +237,11 @@ final class Peer {
   void beat(News news, Context context) {
     if (!isPresumedDead()) {
       silentBeats++;
+    }
+    if (isPresumedDead() || pipeline.hasSent(log.commitIndex())) {
+      repair = null;
+    } else if (repair != null) {
+      repair.beat(matched());
     }
     ping(news, context);
   }

@@ -117,6 +117,11 @@ final class Peers {
     return index;
   }
 
+  /** How much may be written from one beat to the next, so that every repair can end. */
+  long bytesPerBeat() {
+    return all.stream().mapToLong(Peer::bytesPerBeat).min().orElse(Repair.UNLIMITED);
+  }
+
   private void add(int node, Context context) {
     if (node != self.node() && at(node) == null) {
       all.add(new Peer(settings, self, log, node));

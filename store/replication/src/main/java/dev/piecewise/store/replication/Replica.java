@@ -211,7 +211,8 @@ public final class Replica implements Machine<Object> {
       case Log.ChangeMembers(long reign, var members, long epoch) when client.isIn(reign) ->
           leader.changeMembers(members, epoch, context);
       case Log.KeepLead(long reign, boolean keep) when client.isIn(reign) -> leader.keepLead(keep);
-      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _, Log.KeepLead _ -> {}
+      case Log.Copied piece when client.isIn(piece.reign()) -> leader.onCopied(piece);
+      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _, Log.KeepLead _, Log.Copied _ -> {}
       case Log.Found(List<Integer> members) -> {
         if (restart == null && log.found(members, context.disk()) && follower == null) {
           election.start(context);

@@ -2,9 +2,11 @@ package dev.piecewise.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.DrivenGroup.Node;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,12 +18,14 @@ class LogBudgetTest {
   private static final long MEBIBYTE = 1 << 20;
   private static final Large COMMAND = new Large((int) MEBIBYTE - Entry.SMALL_BYTES);
   private static final int BEATS_UNTIL_DEAD = 24;
+  private static final int PIECES = 100;
 
   private final DrivenGroup group = new DrivenGroup();
   private final Node leader = group.node(0);
   private final Node follower = group.node(1);
   private final Node laggard = group.node(2);
   private final List<Node> all = List.of(leader, follower, laggard);
+  private int proposed;
 
   private record Large(int sizeBytes) implements Log.Sized {}
 
@@ -128,6 +132,91 @@ class LogBudgetTest {
 
     assertThat(leader.commandsOnDisk()).isEqualTo(8);
     assertThat(follower.commandsOnDisk()).isEqualTo(8);
+  }
+
+  @Test
+  void afterACopyInVainWritesAreSlowedUntilTheNextHasEnded() {
+    copyInVain();
+    long copied = leader.status().applied();
+    serveCopy(PIECES);
+    assertThat(leader.status().applied() - copied).isBetween(200L, 300L);
+    laggard.finishCopyAt(copied);
+    leader.beat(10);
+
+    assertThat(laggard.fetches).isEqualTo(2);
+    assertThat(laggard.status().trusted()).isTrue();
+    assertThat(follower.applied.subList(100, follower.applied.size()))
+        .isEqualTo(IntStream.range(0, proposed).mapToObj(LogBudgetTest::numbered).toList());
+  }
+
+  @Test
+  void aCopierThatDiesSlowsNoMoreWrites() {
+    copyInVain();
+    serveCopy(10);
+    assertThat(waiting()).isPositive();
+    laggard.cutOff = true;
+    leader.beat(4);
+
+    assertThat(waiting()).isZero();
+  }
+
+  @Test
+  void aCopierThatAsksForOnePieceAgainAndAgainSlowsNoMoreWrites() {
+    copyInVain();
+    serveCopy(10);
+    assertThat(waiting()).isPositive();
+    IntStream.range(0, BEATS_UNTIL_DEAD).forEach(_ -> servePiece(9));
+
+    assertThat(waiting()).isZero();
+  }
+
+  @Test
+  void aCopierThatRestartsSlowsNoMoreWrites() {
+    copyInVain();
+    serveCopy(10);
+    assertThat(waiting()).isPositive();
+    laggard.boot();
+    serveCopy(10);
+
+    assertThat(waiting()).isZero();
+  }
+
+  @Test
+  void aCopyThatBeginsAgainWithItsLogIntactSlowsNothing() {
+    beginCopy();
+    serveCopy(20);
+    serveCopy(20);
+
+    assertThat(waiting()).isZero();
+  }
+
+  private void copyInVain() {
+    long copied = beginCopy();
+    serveCopy(PIECES);
+    assertThat(waiting()).isZero();
+    laggard.finishCopyAt(copied);
+    leader.beat(1);
+    assertThat(laggard.fetches).isEqualTo(2);
+  }
+
+  private void serveCopy(int pieces) {
+    IntStream.range(0, pieces).forEach(this::servePiece);
+  }
+
+  /** It takes a beat, in which 10 MiB are proposed. */
+  private void servePiece(int piece) {
+    Bytes from = piece == 0 ? Bytes.EMPTY : Bytes.ofLong(piece);
+    leader.take(new Log.Copied(leader.reign, 2, from, leader.status().applied()));
+    IntStream.range(0, 10).forEach(_ -> leader.propose(numbered(proposed++), 1));
+    leader.beat(1);
+  }
+
+  private static Large numbered(int number) {
+    return new Large(COMMAND.sizeBytes() - number);
+  }
+
+  private long waiting() {
+    return 100 + proposed - leader.status().applied();
   }
 
   /** Returns the position of the copy. */

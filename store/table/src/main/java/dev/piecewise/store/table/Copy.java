@@ -3,7 +3,6 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.table.Sizes;
 import dev.piecewise.store.contracts.table.Table;
 
 /** A copy of another replica's rows that is under way, in key order. */
@@ -70,7 +69,7 @@ final class Copy {
     table.replaceRange(chunk, context.disk());
     stamp = chunk.position() == position ? chunk.stamp() : stamp;
     if (!next.equals(Table.END)) {
-      chunk.rows().forEach(row -> burstBytes += Sizes.of(row.key(), row.value()));
+      burstBytes += chunk.sizeBytes();
       askOrWait(context);
       return false;
     }

@@ -3,6 +3,7 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.table.Sizes;
 import java.util.List;
 
 /**
@@ -23,6 +24,10 @@ public sealed interface Copying {
       implements Copying {
     public Chunk {
       rows = List.copyOf(rows);
+    }
+
+    long sizeBytes() {
+      return rows.stream().mapToLong(row -> Sizes.of(row.key(), row.value())).sum();
     }
   }
 }

@@ -85,6 +85,13 @@ final class Reign {
     }
   }
 
+  /** A chunk that is not full ends its copy, so the log need not hear of it. */
+  void sent(Copying.Chunk chunk, int copier, Context context) {
+    if (chunk.sizeBytes() >= TableSettings.LEAST_CHUNK_BYTES) {
+      ask(new Log.Copied(number, copier, chunk.from(), chunk.position()), context);
+    }
+  }
+
   void membersChanged(List<Integer> members, long epoch, Context context) {
     // A later request may have crossed this answer.
     if (new Table.ChangeMembers(number, members, epoch).equals(wanted)) {

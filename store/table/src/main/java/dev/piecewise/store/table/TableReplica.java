@@ -170,9 +170,11 @@ public final class TableReplica implements Machine<Object> {
 
   private void sendChunk(Copying.Want want, Context context) {
     if (table.position() >= want.atLeast()) {
-      context.send(
-          context.self(Copying.PEER).on(want.copier()),
-          table.chunk(want.from(), settings.chunkBytesAt(context), context.disk()));
+      var chunk = table.chunk(want.from(), settings.chunkBytesAt(context), context.disk());
+      context.send(context.self(Copying.PEER).on(want.copier()), chunk);
+      if (reign != null) {
+        reign.sent(chunk, want.copier(), context);
+      }
     }
   }
 

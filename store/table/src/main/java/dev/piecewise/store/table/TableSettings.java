@@ -25,7 +25,7 @@ public record TableSettings(
     int chunkAttempts,
     long burstBytes,
     Duration burstInterval) {
-  private static final int LEAST_CHUNK_BYTES = 8 << 10;
+  static final int LEAST_CHUNK_BYTES = 8 << 10;
 
   public static TableSettings production() {
     return savingEvery(20_000);

@@ -111,6 +111,14 @@ class PacingTest {
   }
 
   @Test
+  void aLeaderTellsItsLogOfEachFullChunk() {
+    fillWithChunks(2);
+    source.receive(new Log.Lead(7));
+    assertThat(source.receive(new Copying.Want(1, Bytes.EMPTY, 0)))
+        .contains(new Log.Copied(7, 1, Bytes.EMPTY, 2));
+  }
+
+  @Test
   void aChunkOfOneLargeRowReadsOnlyThatRowAndTheNext() {
     for (int row = 0; row < 100; row++) {
       source.apply(new Disk.Put(Bytes.ofLong(row), new Large(1 << 20)));

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.log;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import java.util.List;
 
@@ -124,6 +125,15 @@ public final class Log {
    * member. It lapses with the reign, and once a {@link ChangeMembers} is answered.
    */
   public record KeepLead(long reign, boolean keep) implements Request {}
+
+  /**
+   * Advice, which is not answered: the client has sent a piece of its state to one that was told to
+   * {@link Fetch} it. The log may slow its proposals, so that it can keep what that copy needs.
+   *
+   * @param from is empty for the first piece of a copy, and rises with each that follows
+   * @param position that of the client when it cut the piece
+   */
+  public record Copied(long reign, int copier, Bytes from, long position) implements Request {}
 
   /**
    * From the owner: the log is new, and these are its founders. All of them must be told the same.

@@ -172,7 +172,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           replica.confirmable.add(id);
         }
       }
-      case Log.KeepLead _ -> {}
+      case Log.KeepLead _, Log.Copied _ -> {}
       case Log.ChangeMembers change -> {
         List<Integer> wanted = change.members();
         Require.ofSender(
