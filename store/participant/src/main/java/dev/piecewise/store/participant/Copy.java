@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again.
+ * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again,
+ * or goes on from a {@link Bookmark}.
  *
  * <p>The table answers a scan with exactly the writes that it has acknowledged. So pages and
  * acknowledged writes, taken in the order in which they come, add up to the committed table, and no
@@ -36,6 +37,12 @@ final class Copy {
   /** The keys that come or go in writes that the table has yet to acknowledge. */
   private final Deque<Turnover> turnover = new ArrayDeque<>();
 
+  /** The marked rows that are to be read next. */
+  private final List<Bytes> stale = new ArrayList<>();
+
+  /** The rows whose changes are in the latest parcel. */
+  private List<Bytes> carried = List.of();
+
   private long backlogBytes;
   private int chases;
 
@@ -50,8 +57,41 @@ final class Copy {
     unread = new ArrayDeque<>(ranges);
   }
 
+  /**
+   * Skips the rows before a bookmark, apart from those that are marked. Returns the changes by
+   * which the child drops whatever it has beyond.
+   */
+  List<Disk.Change> resume(Stored.CopyProgress progress) {
+    keys = progress.keys();
+    while (unread.getFirst().to().compareTo(progress.next()) <= 0) {
+      unread.removeFirst();
+    }
+    if (unread.getFirst().contains(progress.next())) {
+      unread.addFirst(new RowKeys.Range(progress.next(), unread.removeFirst().to()));
+    }
+    List<Disk.Change> drops =
+        unread.stream().<Disk.Change>map(it -> new Disk.DeleteRange(it.from(), it.to())).toList();
+    RowKeys.Range shared = unread.removeLast();
+    unread.addAll(List.of(RowKeys.MARKS, shared));
+    return drops;
+  }
+
+  /** Where a bookmark may stand. It never passes the rows that are in no slot. */
+  Bytes nextRow() {
+    return hasRead(RowKeys.MARKS.from()) ? RowKeys.MARKS.from() : unread.getFirst().from();
+  }
+
+  /** The rows of the latest parcel's changes that have not been changed again since. */
+  List<Bytes> delivered() {
+    return carried.stream().filter(row -> !backlog.containsKey(row)).toList();
+  }
+
   long keys() {
     return keys;
+  }
+
+  long keysOnceWritten() {
+    return keys + turnover.stream().filter(it -> hasRead(it.row())).mapToInt(Turnover::delta).sum();
   }
 
   boolean isRead() {
@@ -70,7 +110,10 @@ final class Copy {
     return backlogBytes + coming <= limits.parcelBytes();
   }
 
-  Table.Scan nextPage(long reign) {
+  Table.Query nextPage(long reign) {
+    if (!stale.isEmpty()) {
+      return new Table.Read(reign, Question.COPY.id(), stale);
+    }
     RowKeys.Range range = unread.getFirst();
     return new Table.Scan(
         reign,
@@ -83,6 +126,16 @@ final class Copy {
 
   /** The parcel for a page. Changes get no more of it than the page, so they cannot starve it. */
   List<Disk.Change> parcelWith(List<Disk.Row> page) {
+    if (!stale.isEmpty()) {
+      stale.forEach(row -> follow(new Disk.Delete(row)));
+      stale.clear();
+      page.forEach(row -> follow(new Disk.Put(row.key(), row.value())));
+      return takeChanges();
+    }
+    if (RowKeys.MARKS.contains(unread.getFirst().from())) {
+      takeMarks(page);
+      return takeChanges();
+    }
     List<Disk.Change> changes = takeChanges();
     long bytes = 0;
     for (Disk.Row row : page) {
@@ -125,6 +178,20 @@ final class Copy {
     return List.copyOf(backlog.values());
   }
 
+  /** Takes as many as stand for a parcel's worth of rows. */
+  private void takeMarks(List<Disk.Row> marks) {
+    unread.removeFirst();
+    long bytes = 0;
+    for (int index = 0; index < marks.size() && bytes < limits.parcelBytes(); index++) {
+      stale.add(RowKeys.markedBy(marks.get(index).key()));
+      bytes += ((Stored.Changed) marks.get(index).value()).rowBytes();
+    }
+    if (!stale.isEmpty()) {
+      Bytes next = RowKeys.after(RowKeys.markOf(stale.getLast()));
+      unread.addFirst(new RowKeys.Range(next, RowKeys.MARKS.to()));
+    }
+  }
+
   private void follow(Disk.Change change) {
     Bytes row = RowKeys.of(change);
     // A range is filed under its end, but its beginning may have been read.
@@ -141,6 +208,7 @@ final class Copy {
       changes.add(backlog.pollFirstEntry().getValue());
       backlogBytes -= Sizes.of(changes.getLast());
     }
+    carried = changes.stream().map(RowKeys::of).toList();
     return changes;
   }
 
@@ -149,6 +217,6 @@ final class Copy {
   }
 
   private boolean covers(Bytes row) {
-    return ranges.stream().anyMatch(range -> range.contains(row));
+    return RowKeys.isIn(ranges, row);
   }
 }

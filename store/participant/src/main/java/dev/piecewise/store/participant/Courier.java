@@ -19,7 +19,7 @@ final class Courier {
   private Handover.Label label;
 
   /** Null once its receipt has come. */
-  private Handover.Parcel parcel;
+  private Handover.Message parcel;
 
   Courier(ShardMap.Owner child, Handover.Label first, Outbox outbox, Duration patience) {
     this.child = child;
@@ -54,6 +54,12 @@ final class Courier {
 
   void send(List<Disk.Change> changes, boolean last, Context context) {
     parcel = new Handover.Parcel(label, changes, last, context.self(Handover.PEER));
+    post(context);
+  }
+
+  void resume(List<Disk.Change> drops, List<Handover.Label> after, Context context) {
+    var first = new Handover.Parcel(label, drops, false, context.self(Handover.PEER));
+    parcel = new Handover.Resume(first, after);
     post(context);
   }
 

@@ -11,6 +11,7 @@ final class Desk {
   final Outbox outbox;
   final Estate estate;
   final Workspace workspace;
+  final Bookmark bookmark;
   final Keyspace keyspace;
   final Locks locks;
   final Telling telling;
@@ -23,7 +24,8 @@ final class Desk {
     outbox = new Outbox(reign, settings.limits().batchBytes());
     estate = new Estate(foundedWith, map, outbox);
     workspace = new Workspace(reign, outbox, settings.limits().inlineBytes());
-    keyspace = new Keyspace(workspace, outbox, settings.generationsKept());
+    bookmark = new Bookmark(outbox, settings.copying());
+    keyspace = new Keyspace(workspace, outbox, bookmark, settings.generationsKept());
     locks = new Locks(workspace, settings);
     telling = new Telling(outbox, locks);
     admission = new Admission(workspace, outbox, settings.limits());

@@ -132,6 +132,11 @@ final class Estate {
     }
   }
 
+  /** Whether a copy may have been begun for this split. It errs only after the one just before. */
+  boolean mayHaveCopiedIn(long epoch) {
+    return deed.copies() > 0 && deed.splitsClosed() == epoch - 1;
+  }
+
   /** The label of the first parcel of a new copy. Earlier splits are off. */
   Handover.Label beginCopy(long epoch, long author) {
     change(deed.slots(), deed.gifts(), Math.max(deed.splitsClosed(), epoch - 1), deed.copies() + 1);

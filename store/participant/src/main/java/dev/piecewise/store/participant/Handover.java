@@ -31,7 +31,8 @@ public final class Handover {
    *
    * @param epoch that of the split
    * @param copy logged by the parent before it is used, so a deposed leader's is never the greatest
-   * @param parcel from 0. The first of a copy is empty, and has the child drop any earlier copy
+   * @param parcel from 0. The first of a copy is empty, and has the child drop any earlier copy,
+   *     unless it comes in a {@link Resume}
    * @param author tells apart two leaders that used one number, which only happens if the parent's
    *     table has gone back in time. It has no part in the order
    */
@@ -65,6 +66,17 @@ public final class Handover {
   }
 
   /**
+   * The first parcel of a copy that goes on from a {@link Bookmark}, and has the child drop only
+   * what its changes delete. A child whose last parcel is none of those named answers {@link
+   * Mismatch}.
+   */
+  public record Resume(Parcel first, List<Label> after) implements Message {
+    public Resume {
+      after = List.copyOf(after);
+    }
+  }
+
+  /**
    * Asks whether the child can take, or has taken, the parcel that its parent is waiting on. It is
    * sent only during a reconciliation, and answered only if not, by {@link Mismatch}.
    */
@@ -72,7 +84,8 @@ public final class Handover {
 
   /**
    * The child will never acknowledge this parcel. Unless the parent's leader has been deposed or
-   * has gone on to a later parcel, one of the two tables has gone back in time.
+   * has gone on to a later parcel, one of the two tables has gone back in time, or a {@link
+   * Resume} does not fit.
    *
    * @param taken the last parcel that the child has logged
    * @param ownsSlots whether the child has its slots already

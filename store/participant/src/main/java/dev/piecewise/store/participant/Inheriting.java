@@ -8,6 +8,9 @@ import dev.piecewise.store.contracts.shard.Span;
  * the last, its table is like that of any shard whose leader has just died.
  */
 final class Inheriting {
+  /** Beyond any that is sent. */
+  private static final long UNKNOWN_PARCEL = Long.MAX_VALUE / 2;
+
   private final Desk desk;
   private Handover.Label taken = Handover.Label.NONE;
 
@@ -19,12 +22,33 @@ final class Inheriting {
     taken = stored.taken();
   }
 
+  /** A torn table may lack rows of the parcels that it has logged, so no copy can go on from it. */
+  void onTorn() {
+    taken = new Handover.Label(taken.epoch(), taken.copy(), UNKNOWN_PARCEL, 0);
+    desk.outbox.put(RowKeys.INHERITANCE, new Stored.Inheritance(taken));
+  }
+
   /** Only a confirmed leader can tell: a deposed one may not know of the latest parcels. */
   void check(Handover.CheckPosition check) {
     Handover.Label label = check.label();
     if (!label.equals(taken) && !isDue(label)) {
       desk.outbox.sendOnceConfirmed(
           check.parent(), new Handover.Mismatch(label, taken, desk.estate.ownsAny()));
+    }
+  }
+
+  void resume(Handover.Resume resume, Context context) {
+    Handover.Parcel first = resume.first();
+    if (!isDue(first.label())) {
+      take(first, context);
+    } else if (resume.after().contains(taken)) {
+      context.mark("kept an earlier copy");
+      // The parcel itself deletes all that has to go.
+      taken = Handover.Label.NONE;
+      take(first, context);
+    } else if (desk.admission.hasRoomToResolve()) {
+      desk.outbox.sendOnceConfirmed(
+          first.parent(), new Handover.Mismatch(first.label(), taken, false));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 final class Keyspace {
   private final Workspace workspace;
   private final Outbox outbox;
+  private final Bookmark bookmark;
   private Judge judge;
   private Stored.LastLoss lastLoss = new Stored.LastLoss(0, 0);
   private long keys;
@@ -21,9 +22,10 @@ final class Keyspace {
   /** Null unless a split is counting the keys that it copies. */
   private Copy copy;
 
-  Keyspace(Workspace workspace, Outbox outbox, int generationsKept) {
+  Keyspace(Workspace workspace, Outbox outbox, Bookmark bookmark, int generationsKept) {
     this.workspace = workspace;
     this.outbox = outbox;
+    this.bookmark = bookmark;
     judge = Judge.first(generationsKept);
   }
 
@@ -121,6 +123,9 @@ final class Keyspace {
       copy.expect(outbox.nextWrite(), row, delta);
     }
     workspace.put(row, new Stored.Data(cell));
+    if (delta != 0) {
+      bookmark.count(row, delta);
+    }
     if (!cell.isPresent()) {
       outbox.put(RowKeys.deletion(key), new Stored.Deletion(judge.generation()));
     }

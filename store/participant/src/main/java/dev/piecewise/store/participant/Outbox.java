@@ -53,6 +53,9 @@ final class Outbox {
   /** What the whole table depends on, and so does a child that takes some of its rows. */
   private final Map<Integer, Citation> everCited = new TreeMap<>();
 
+  /** A change to one of these rows is marked in the same write: see {@link Bookmark}. */
+  private List<RowKeys.Range> marked = List.of();
+
   private record Letter<M>(Ref<M> to, M message) {
     void send(Context context) {
       context.send(to, message);
@@ -96,6 +99,22 @@ final class Outbox {
   void change(Disk.Change change) {
     open.changes.put(RowKeys.of(change), change);
     weigh(Sizes.of(change));
+    markIfWatched(change);
+  }
+
+  /** It holds for the changes that are yet to be committed, too. */
+  void markChangesTo(List<RowKeys.Range> rows) {
+    List<RowKeys.Range> before = marked;
+    marked = rows;
+    uncommitted().stream()
+        .filter(change -> !RowKeys.isIn(before, RowKeys.of(change)))
+        .forEach(this::markIfWatched);
+  }
+
+  private void markIfWatched(Disk.Change change) {
+    if (RowKeys.isIn(marked, RowKeys.of(change))) {
+      put(RowKeys.markOf(RowKeys.of(change)), new Stored.Changed(Sizes.of(change)));
+    }
   }
 
   void begins(Table.Begins begins) {

@@ -69,7 +69,7 @@ final class Reign {
     forgetting = new Forgetting(desk, decisions, thinning, settings);
     voting = new Voting(desk, decisions, forgetting, thinning, settings);
     surveys = new Surveys(desk, decisions, pageRows);
-    splitting = new Splitting(desk, voting, decisions, thinning, settings.copying());
+    splitting = new Splitting(desk, voting, decisions, thinning, settings);
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());
@@ -240,6 +240,11 @@ final class Reign {
       case Handover.CheckPosition check -> {
         if (desk.admission.hasRoomToResolve()) {
           inheriting.check(check);
+        }
+      }
+      case Handover.Resume resume -> {
+        if (!adoption.isUnderWay()) {
+          inheriting.resume(resume, context);
         }
       }
       case Handover.Parcel parcel -> {
@@ -503,6 +508,7 @@ final class Reign {
         case Stored.LastLoss loss -> desk.keyspace.recover(loss);
         case Stored.Census census -> desk.keyspace.recover(census);
         case Stored.Deed deed -> desk.estate.recover(deed);
+        case Stored.CopyProgress progress -> desk.bookmark.recover(progress);
         case Stored.Bequest bequest -> splitting.recover(bequest, context);
         case Stored.Inheritance inheritance -> inheriting.recover(inheritance);
         case Stored.LatestMove move -> moving.recover(move);
@@ -514,10 +520,12 @@ final class Reign {
   private void recoverUndecided(List<Disk.Row> rows, Context context) {
     if (torn) {
       torn = false;
+      desk.bookmark.drop();
       if (desk.estate.ownsAny()) {
         adoption.mend(context);
         return;
       }
+      inheriting.onTorn();
       desk.outbox.delete(Table.TORN);
     }
     undecidedScanned = true;

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
- * m name           Census, Deed, Bequest, Inheritance and LatestMove: what is the shard's alone
+ * m name           Census, Deed, CopyProgress, Bequest, Inheritance and LatestMove: the shard's own
+ * n row            Changed
  * s name           Watermarks, Generation, LastLoss, and the progress of upkeep
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
@@ -37,13 +38,14 @@ public final class RowKeys {
   static final Bytes BEQUEST = Bytes.of("mb");
   static final Bytes INHERITANCE = Bytes.of("mi");
   static final Bytes LATEST_MOVE = Bytes.of("mm");
+  static final Bytes COPY_PROGRESS = Bytes.of("mp");
 
   /** What a new leader reads first. The deed comes before the bequest, which refers to it. */
   static final List<Bytes> SUMMARY =
       List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link Settings.Upkeep}. */
-  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS);
+  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS);
 
   /** The range of rows that expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");
@@ -54,6 +56,9 @@ public final class RowKeys {
 
   /** The undecided attempts and the votes. */
   static final Range ATTEMPTS = new Range(Bytes.of("u"), Bytes.of("w"));
+
+  /** A {@link Bookmark}'s marks. They lie between the rows of slots and all else that is copied. */
+  static final Range MARKS = new Range(Bytes.of("n"), Bytes.of("o"));
 
   private static final byte BODY = 'c';
   private static final byte DATA = 'd';
@@ -109,6 +114,23 @@ public final class RowKeys {
       case Disk.Delete delete -> delete.key();
       case Disk.DeleteRange range -> range.to();
     };
+  }
+
+  static boolean isIn(List<Range> ranges, Bytes row) {
+    for (Range range : ranges) {
+      if (range.contains(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static Bytes markOf(Bytes row) {
+    return MARKS.from().concat(row);
+  }
+
+  static Bytes markedBy(Bytes mark) {
+    return mark.slice(MARKS.from().length(), mark.length());
   }
 
   /** The least row after this one. */

@@ -21,6 +21,9 @@ import java.util.List;
  *   <li>Once the child's log has the bequest, the slots' rows are deleted here.
  * </ol>
  *
+ * <p>A first copy costs the parent's log nothing, and ends with its leader. The next keeps a {@link
+ * Bookmark}, from which any later one goes on.
+ *
  * <p>Undecided attempts are copied like any other row. Both sides go on holding them, and each
  * applies only what is in its own slots.
  *
@@ -37,6 +40,7 @@ final class Splitting {
   private final Decisions decisions;
   private final Thinning thinning;
   private final Settings.Copying limits;
+  private final boolean keepsBookmarks;
 
   /** Null unless a copy or a bequest is on its way. */
   private Courier courier;
@@ -58,13 +62,13 @@ final class Splitting {
 
   private boolean keepsLead;
 
-  Splitting(
-      Desk desk, Voting voting, Decisions decisions, Thinning thinning, Settings.Copying limits) {
+  Splitting(Desk desk, Voting voting, Decisions decisions, Thinning thinning, Settings settings) {
     this.desk = desk;
     this.voting = voting;
     this.decisions = decisions;
     this.thinning = thinning;
-    this.limits = limits;
+    limits = settings.copying();
+    keepsBookmarks = settings.upkeep().isPresent();
   }
 
   void recover(Stored.Bequest bequest, Context context) {
@@ -136,6 +140,7 @@ final class Splitting {
         Math.max(mismatch.label().epoch(), desk.estate.map().rangeOf(slots.first()).epoch());
     if (!mismatch.ownsSlots()) {
       context.mark("restarted a copy");
+      desk.bookmark.drop();
       desk.estate.skipCopies(mismatch.taken().copy());
       Ref<Resharding.Report> asker = isUnderWay(epoch) ? director : null;
       begin(slots, courier.child(), epoch, context);
@@ -164,6 +169,7 @@ final class Splitting {
         stop(context);
       }
       desk.estate.close(epoch);
+      desk.bookmark.dropUpTo(epoch);
       desk.outbox.sendOnceDurable(asker, new Resharding.SplitOff(desk.shard, epoch));
     }
   }
@@ -173,8 +179,13 @@ final class Splitting {
   }
 
   void take(Handover.Receipt receipt, Context context) {
-    if (courier != null && courier.take(receipt, context) && isBequeathing()) {
+    if (courier == null || !courier.take(receipt, context)) {
+      return;
+    }
+    if (isBequeathing()) {
       finish(context);
+    } else {
+      desk.bookmark.onReceipt(receipt.label(), copy);
     }
   }
 
@@ -194,6 +205,8 @@ final class Splitting {
   void written(long write, Collection<Disk.Change> changes) {
     if (copy != null) {
       copy.written(write, changes);
+    } else {
+      desk.bookmark.onWrittenWhileIdle(changes);
     }
   }
 
@@ -207,7 +220,9 @@ final class Splitting {
 
   void scanned(List<Disk.Row> page, Context context) {
     if (reading == copy) {
-      send(copy.parcelWith(page), context);
+      List<Disk.Change> changes = copy.parcelWith(page);
+      desk.bookmark.onRead(copy);
+      send(changes, context);
     }
     reading = null;
   }
@@ -240,15 +255,28 @@ final class Splitting {
     boolean held = desk.estate.heldSlots().contains(slots.first());
     copy =
         new Copy(held ? RowKeys.inheritedWith(slots) : RowKeys.inheritedAgainWith(slots), limits);
+    boolean needsBookmark = keepsBookmarks && held && desk.estate.mayHaveCopiedIn(epoch);
     desk.keyspace.reportTo(copy);
     long author = ((long) context.self().node() << 48) ^ (desk.reign << 32) ^ context.incarnation();
     Handover.Label first = desk.estate.beginCopy(epoch, author);
     courier = new Courier(child, first, desk.outbox, limits.patience());
+    if (held && desk.bookmark.isFor(slots, child.shard(), epoch)) {
+      context.mark("resumed a copy");
+      Stored.CopyProgress progress = desk.bookmark.progress();
+      desk.bookmark.onSent(first);
+      courier.resume(copy.resume(progress), progress.labels(), context);
+      return;
+    }
+    desk.bookmark.drop();
+    if (needsBookmark) {
+      desk.bookmark.place(slots, child.shard(), first, copy);
+    }
     courier.send(List.of(), false, context);
   }
 
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
+    desk.bookmark.drop();
     thinning.share();
     context.mark("gave slots up");
     var changes = new ArrayList<>(copy.finish(desk.outbox.uncommitted()));
@@ -293,6 +321,7 @@ final class Splitting {
 
   private void send(List<Disk.Change> changes, Context context) {
     if (!changes.isEmpty() && !childOwnsSlots) {
+      desk.bookmark.onSent(courier.label());
       courier.send(changes.stream().map(this::forChild).toList(), false, context);
       if (courier.label().parcel() >= LONG_COPY_PARCELS) {
         keepLead(true, context);
@@ -318,7 +347,7 @@ final class Splitting {
         : change;
   }
 
-  /** The next leader would begin the copy anew, and the preferred one may fail again and again. */
+  /** The next leader may begin the copy anew, and the preferred one may fail again and again. */
   private void keepLead(boolean keep, Context context) {
     if (keep != keepsLead) {
       keepsLead = keep;

@@ -209,6 +209,23 @@ public sealed interface Stored extends Table.Sized {
     }
   }
 
+  /**
+   * Where a {@link Bookmark} stands.
+   *
+   * @param labels the parcel that the child last acknowledged, and those that were sent since
+   * @param next the first row that the child may lack, apart from those that are marked
+   * @param keys how many of the rows before that are keys with values
+   */
+  record CopyProgress(Span slots, int child, List<Handover.Label> labels, Bytes next, long keys)
+      implements Stored {
+    public CopyProgress {
+      labels = List.copyOf(labels);
+    }
+  }
+
+  /** Marks a row that has changed since it was copied, and says what it now weighs. */
+  record Changed(int rowBytes) implements Stored {}
+
   /** The last parcel that the shard has taken from its parent. */
   record Inheritance(Handover.Label taken) implements Stored {}
 

@@ -48,6 +48,8 @@ final class SimulatedStore implements Machine<Object> {
   private final Settings settings;
   private final Pace pace;
   private ShardMap map;
+  private Resharding.Split order;
+  private Ref<Resharding.Order> splitter;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<Attempt, Try> tries = new LinkedHashMap<>();
   private final Map<Attempt, Consumer<Vote>> dated = new HashMap<>();
@@ -91,8 +93,17 @@ final class SimulatedStore implements Machine<Object> {
     var child = new ShardMap.Owner(tables.size(), List.of(tables.size()), ShardMap.FOUNDING);
     add(child.shard(), Map.of());
     splitAtMicros = simulation.nowMicros();
-    var order = new Resharding.Split(tables.size(), at, child, SELF.as(Resharding.DIRECTOR));
-    context().send(Resharding.at(parent, parent), order);
+    order = new Resharding.Split(tables.size(), at, child, SELF.as(Resharding.DIRECTOR));
+    splitter = Resharding.at(parent, parent);
+    repeatSplit();
+  }
+
+  void repeatSplit() {
+    context().send(splitter, order);
+  }
+
+  void callSplitOff() {
+    context().send(splitter, new Resharding.CallOff(order.epoch(), order.director()));
   }
 
   int shardOf(Bytes key) {

@@ -75,6 +75,9 @@ final class SteadyTable implements Machine<Object> {
     uncommitted.clear();
     ripe.clear();
     reply(new Table.Lead(++reign), context);
+    if (rows.containsKey(Table.TORN)) {
+      reply(new Table.Torn(reign), context);
+    }
     if (forcedAt != 0) {
       reply(new Table.Begins(new Citation(0, 1, 1, 1, 1), List.of(), forcedAt), context);
     }

@@ -54,6 +54,7 @@ final class SplitChecks {
         largeValues(),
         calledOff(),
         busy(),
+        resumed(),
         refinement("ids", Workloads.SPLIT_IDS).reachesMark("forgot votes"),
         refinement("surveys", Workloads.SPLIT_SURVEYS),
         orders(),
@@ -175,6 +176,17 @@ final class SplitChecks {
         .reaches("two splits", SplitChecks::splitTwice)
         .reachesMark(ACROSS, "was asked across a split")
         .search(Search.deep(BREEZY, 300, 800));
+  }
+
+  /** Leaders fail so often that a third one goes on with a copy, while rows keep changing. */
+  private static Check resumed() {
+    return Cluster.of(ROOMY, 2, 1)
+        .splitting(INSISTS, 1, Workloads.CUT)
+        .withUpkeep()
+        .allReal("participant.split.resumed", Workloads.repeated(Workloads.SPLIT_BANK), STEADY)
+        .invariant("money is conserved", Books::moneyIsConserved)
+        .reachesMark("kept an earlier copy", "finished a split")
+        .search(Search.deep(STORMY.crashes(6).mishaps(12), 200, 1_000));
   }
 
   private static Check refinement(String name, List<Errand> errands) {

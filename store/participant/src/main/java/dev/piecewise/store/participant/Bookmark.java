@@ -1,0 +1,140 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.table.Sizes;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps in the table how far a {@link Copy} has come, so that a later leader can go on from there.
+ * After every write, <b>a child whose last parcel is one that the bookmark names has each row
+ * before the bookmark just as it is here, unless that row is marked as {@link Stored.Changed}</b>.
+ *
+ * <p>So every leader marks what it changes, whether or not it has been asked to copy. A parcel is
+ * named before it leaves, so a child that has seen writes which this table has lost is never taken
+ * to fit. Dropping a bookmark is always safe: the next copy then starts from nothing.
+ */
+final class Bookmark {
+  /** A child that has left so many parcels unanswered is not worth more marks. */
+  private static final int MOST_LABELS = 16;
+
+  private final Outbox outbox;
+  private final long mostIdleBytes;
+
+  /** Null if there is none. Nothing but {@link #place} and {@link #recover} then has any effect. */
+  private Stored.CopyProgress progress;
+
+  /** The size of the marks that were written while no copy was under way. */
+  private long idleBytes;
+
+  Bookmark(Outbox outbox, Settings.Copying limits) {
+    this.outbox = outbox;
+    mostIdleBytes = limits.backlogBytes();
+  }
+
+  void recover(Stored.CopyProgress stored) {
+    progress = stored;
+    outbox.markChangesTo(rowsBefore(stored.next()));
+  }
+
+  /** For a copy that has read nothing yet. */
+  void place(Span slots, int child, Handover.Label first, Copy copy) {
+    log(new Stored.CopyProgress(slots, child, List.of(first), copy.nextRow(), 0));
+  }
+
+  boolean isFor(Span slots, int child, long epoch) {
+    return progress != null
+        && progress.slots().equals(slots)
+        && progress.child() == child
+        && progress.labels().getLast().epoch() == epoch
+        && progress.labels().size() < MOST_LABELS;
+  }
+
+  Stored.CopyProgress progress() {
+    return progress;
+  }
+
+  /** Notes that the open write gives a key a value (1) or takes it away (-1). */
+  void count(Bytes row, int delta) {
+    if (progress != null && RowKeys.isIn(rowsBefore(progress.next()), row)) {
+      log(progress.labels(), progress.next(), progress.keys() + delta);
+    }
+  }
+
+  /** The bookmark will move past the rows that have been read, once the child has them. */
+  void onRead(Copy copy) {
+    if (progress != null) {
+      outbox.markChangesTo(rowsBefore(copy.nextRow()));
+    }
+  }
+
+  void onSent(Handover.Label label) {
+    if (progress != null) {
+      var labels = Stream.concat(progress.labels().stream(), Stream.of(label)).toList();
+      log(labels, progress.next(), progress.keys());
+    }
+  }
+
+  /** The child has logged every parcel of the copy so far. */
+  void onReceipt(Handover.Label label, Copy copy) {
+    if (progress != null) {
+      var changedAgain = new HashSet<Bytes>();
+      outbox.uncommitted().forEach(change -> changedAgain.add(RowKeys.of(change)));
+      copy.delivered().stream()
+          .filter(row -> RowKeys.hasSlot(row) && !changedAgain.contains(row))
+          .forEach(row -> outbox.delete(RowKeys.markOf(row)));
+      log(List.of(label), copy.nextRow(), copy.keysOnceWritten());
+      idleBytes = 0;
+    }
+  }
+
+  /** No order may ever come for it, and the marks must not grow for ever. */
+  void onWrittenWhileIdle(Collection<Disk.Change> changes) {
+    if (progress != null) {
+      idleBytes +=
+          changes.stream()
+              .filter(change -> RowKeys.MARKS.contains(RowKeys.of(change)))
+              .mapToLong(Sizes::of)
+              .sum();
+      if (idleBytes > mostIdleBytes) {
+        drop();
+      }
+    }
+  }
+
+  void dropUpTo(long epoch) {
+    if (progress != null && progress.labels().getLast().epoch() <= epoch) {
+      drop();
+    }
+  }
+
+  void drop() {
+    if (progress != null) {
+      progress = null;
+      idleBytes = 0;
+      outbox.markChangesTo(List.of());
+      outbox.delete(RowKeys.COPY_PROGRESS);
+      outbox.deleteRange(RowKeys.MARKS.from(), RowKeys.MARKS.to());
+    }
+  }
+
+  private List<RowKeys.Range> rowsBefore(Bytes end) {
+    return RowKeys.ownedWith(progress.slots()).stream()
+        .filter(rows -> rows.from().compareTo(end) < 0)
+        .map(rows -> rows.contains(end) ? new RowKeys.Range(rows.from(), end) : rows)
+        .toList();
+  }
+
+  private void log(List<Handover.Label> labels, Bytes next, long keys) {
+    log(new Stored.CopyProgress(progress.slots(), progress.child(), labels, next, keys));
+  }
+
+  private void log(Stored.CopyProgress next) {
+    progress = next;
+    outbox.put(RowKeys.COPY_PROGRESS, next);
+  }
+}
