@@ -84,8 +84,8 @@ public final class Handover {
 
   /**
    * The child will never acknowledge this parcel. Unless the parent's leader has been deposed or
-   * has gone on to a later parcel, one of the two tables has gone back in time, or a {@link
-   * Resume} does not fit.
+   * has gone on to a later parcel, one of the two tables has gone back in time, or a {@link Resume}
+   * does not fit.
    *
    * @param taken the last parcel that the child has logged
    * @param ownsSlots whether the child has its slots already

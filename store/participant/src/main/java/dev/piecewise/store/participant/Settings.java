@@ -13,10 +13,10 @@ import java.util.Optional;
  *     lag by one before its attempts are refused
  * @param retention empty to keep ids, and the traces of deleted keys, for ever
  * @param upkeep empty if forgetting may simply wait for faults to end, as in most checks. With it,
- *     votes are deleted while a shard is out, and a split outlasts its leaders. Without it, three disks of 750 MiB were full after
- *     417 MiB of traffic. It is on in production, and otherwise off so that the older checks keep
- *     their states and traces. Turn it on in a check of long outages. See
- *     journal/bug-40-votes-fill-disks.md
+ *     votes are deleted while a shard is out, and a split outlasts its leaders. Without it, three
+ *     disks of 750 MiB were full after 417 MiB of traffic. It is on in production, and otherwise
+ *     off so that the older checks keep their states and traces. Turn it on in a check of long
+ *     outages. See journal/bug-40-votes-fill-disks.md
  */
 public record Settings(
     Limits limits,

@@ -76,6 +76,12 @@ public final class Books {
     return holdings;
   }
 
+  static boolean aRowIsMarked(View view) {
+    return view.all(TableModel.class).stream()
+        .flatMap(Books::values)
+        .anyMatch(Stored.Changed.class::isInstance);
+  }
+
   /** Fails if a large value is missing or left behind. */
   static boolean bodiesMatchOutlines(View view) {
     List<Integer> bodies = rows(view, Stored.Body.class).map(it -> it.value().length()).toList();

@@ -180,13 +180,17 @@ final class SplitChecks {
 
   /** Leaders fail so often that a third one goes on with a copy, while rows keep changing. */
   private static Check resumed() {
+    Bounds bounds = STORMY.crashes(6).mishaps(12);
+    Search toMark = Search.deep(bounds, 100_000, 600);
     return Cluster.of(ROOMY, 2, 1)
         .splitting(INSISTS, 1, Workloads.CUT)
         .withUpkeep()
         .allReal("participant.split.resumed", Workloads.repeated(Workloads.SPLIT_BANK), STEADY)
         .invariant("money is conserved", Books::moneyIsConserved)
         .reachesMark("kept an earlier copy", "finished a split")
-        .search(Search.deep(STORMY.crashes(6).mishaps(12), 200, 1_000));
+        .search(
+            Search.deep(bounds, 200, 600)
+                .from("a row changes behind a bookmark", Books::aRowIsMarked, toMark, 4));
   }
 
   private static Check refinement(String name, List<Errand> errands) {
