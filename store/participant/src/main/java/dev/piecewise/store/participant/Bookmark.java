@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * Keeps in the table how far a {@link Copy} has come, so that a later leader can go on from there.
  * After every write, <b>a child whose last parcel is one that the bookmark names has each row
  * before the bookmark just as it is here, unless that row is marked as {@link Stored.Changed}</b>.
+ * Forgotten votes are the exception: they go by ranges, and each resumed copy deletes them again.
  *
  * <p>So every leader marks what it changes, whether or not it has been asked to copy. A parcel is
  * named before it leaves, so a child that has seen writes which this table has lost is never taken
@@ -85,7 +86,7 @@ final class Bookmark {
       var changedAgain = new HashSet<Bytes>();
       outbox.uncommitted().forEach(change -> changedAgain.add(RowKeys.of(change)));
       copy.delivered().stream()
-          .filter(row -> RowKeys.hasSlot(row) && !changedAgain.contains(row))
+          .filter(row -> !changedAgain.contains(row))
           .forEach(row -> outbox.delete(RowKeys.markOf(row)));
       log(List.of(label), copy.nextRow(), copy.keysOnceWritten());
       idleBytes = 0;
@@ -123,7 +124,7 @@ final class Bookmark {
   }
 
   private List<RowKeys.Range> rowsBefore(Bytes end) {
-    return RowKeys.ownedWith(progress.slots()).stream()
+    return RowKeys.inheritedWith(progress.slots()).stream()
         .filter(rows -> rows.from().compareTo(end) < 0)
         .map(rows -> rows.contains(end) ? new RowKeys.Range(rows.from(), end) : rows)
         .toList();

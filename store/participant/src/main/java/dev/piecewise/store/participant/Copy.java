@@ -45,6 +45,7 @@ final class Copy {
 
   private long backlogBytes;
   private int chases;
+  private boolean resumed;
 
   /** How many of the rows that have been read are now keys with values. */
   private long keys;
@@ -59,24 +60,27 @@ final class Copy {
 
   /**
    * Skips the rows before a bookmark, apart from those that are marked. Returns the changes by
-   * which the child drops whatever it has beyond.
+   * which the child drops whatever it has beyond, and the votes that are forgotten by now.
    */
-  List<Disk.Change> resume(Stored.CopyProgress progress) {
+  List<Disk.Change> resume(Stored.CopyProgress progress, long forgottenBelow) {
     keys = progress.keys();
+    resumed = true;
+    unread.add(RowKeys.MARKS);
     while (unread.getFirst().to().compareTo(progress.next()) <= 0) {
       unread.removeFirst();
     }
     if (unread.getFirst().contains(progress.next())) {
       unread.addFirst(new RowKeys.Range(progress.next(), unread.removeFirst().to()));
     }
-    List<Disk.Change> drops =
-        unread.stream().<Disk.Change>map(it -> new Disk.DeleteRange(it.from(), it.to())).toList();
-    RowKeys.Range shared = unread.removeLast();
-    unread.addAll(List.of(RowKeys.MARKS, shared));
+    var drops = new ArrayList<Disk.Change>();
+    drops.add(new Disk.DeleteRange(RowKeys.UNDECIDED_TO, RowKeys.votesFrom(forgottenBelow)));
+    unread.stream()
+        .filter(rows -> !rows.equals(RowKeys.MARKS))
+        .forEach(rows -> drops.add(new Disk.DeleteRange(rows.from(), rows.to())));
     return drops;
   }
 
-  /** Where a bookmark may stand. It never passes the rows that are in no slot. */
+  /** Where a bookmark may stand. It never passes a mark. */
   Bytes nextRow() {
     return hasRead(RowKeys.MARKS.from()) ? RowKeys.MARKS.from() : unread.getFirst().from();
   }
@@ -95,11 +99,15 @@ final class Copy {
   }
 
   boolean isRead() {
-    return unread.isEmpty();
+    return unread.isEmpty() && stale.isEmpty();
   }
 
   /** Whether new writes have to wait, or the copy would never catch up with them. */
   boolean isBehind() {
+    // What a leader leaves unsent, the next finds marked. That must be less than it has sent.
+    if (resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.parcelBytes()) {
+      return true;
+    }
     return backlogBytes > limits.backlogBytes() || chases > limits.chases();
   }
 
@@ -182,13 +190,18 @@ final class Copy {
   private void takeMarks(List<Disk.Row> marks) {
     unread.removeFirst();
     long bytes = 0;
-    for (int index = 0; index < marks.size() && bytes < limits.parcelBytes(); index++) {
-      stale.add(RowKeys.markedBy(marks.get(index).key()));
-      bytes += ((Stored.Changed) marks.get(index).value()).rowBytes();
-    }
-    if (!stale.isEmpty()) {
-      Bytes next = RowKeys.after(RowKeys.markOf(stale.getLast()));
-      unread.addFirst(new RowKeys.Range(next, RowKeys.MARKS.to()));
+    for (Disk.Row mark : marks) {
+      stale.add(RowKeys.markedBy(mark.key()));
+      // The table may have ended the page by the size of the marks themselves.
+      bytes += Sizes.of(mark.key(), mark.value()) + ((Stored.Changed) mark.value()).rowBytes();
+      if (stale.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
+        unread.addFirst(new RowKeys.Range(RowKeys.after(mark.key()), RowKeys.MARKS.to()));
+        // New votes are marked last, and could keep the end out of reach.
+        if (RowKeys.ATTEMPTS.contains(stale.getLast())) {
+          chases = Math.min(chases, limits.chases()) + 1;
+        }
+        return;
+      }
     }
   }
 
@@ -213,7 +226,7 @@ final class Copy {
   }
 
   private boolean hasRead(Bytes row) {
-    return isRead() || row.compareTo(unread.getFirst().from()) < 0;
+    return unread.isEmpty() || row.compareTo(unread.getFirst().from()) < 0;
   }
 
   private boolean covers(Bytes row) {

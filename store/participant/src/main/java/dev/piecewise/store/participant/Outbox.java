@@ -112,7 +112,7 @@ final class Outbox {
   }
 
   private void markIfWatched(Disk.Change change) {
-    if (RowKeys.isIn(marked, RowKeys.of(change))) {
+    if (RowKeys.isIn(marked, RowKeys.of(change)) && !(change instanceof Disk.DeleteRange)) {
       put(RowKeys.markOf(RowKeys.of(change)), new Stored.Changed(Sizes.of(change)));
     }
   }

@@ -69,7 +69,7 @@ final class Reign {
     forgetting = new Forgetting(desk, decisions, thinning, settings);
     voting = new Voting(desk, decisions, forgetting, thinning, settings);
     surveys = new Surveys(desk, decisions, pageRows);
-    splitting = new Splitting(desk, voting, decisions, thinning, settings);
+    splitting = new Splitting(desk, voting, decisions, forgetting, thinning, settings);
     inheriting = new Inheriting(desk);
     moving = new Moving(desk);
     clocks = new ClockQuorum(desk.estate, settings.limits().waitersPerKey());

@@ -20,10 +20,10 @@ import java.util.stream.Stream;
  * e cursor key     Deletion
  * f cursor id      Recorded
  * m name           Census, Deed, CopyProgress, Bequest, Inheritance and LatestMove: the shard's own
- * n row            Changed
  * s name           Watermarks, Generation, LastLoss, and the progress of upkeep
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
+ * x row            Changed
  * </pre>
  */
 public final class RowKeys {
@@ -57,8 +57,8 @@ public final class RowKeys {
   /** The undecided attempts and the votes. */
   static final Range ATTEMPTS = new Range(Bytes.of("u"), Bytes.of("w"));
 
-  /** A {@link Bookmark}'s marks. They lie between the rows of slots and all else that is copied. */
-  static final Range MARKS = new Range(Bytes.of("n"), Bytes.of("o"));
+  /** A {@link Bookmark}'s marks. They come after every row that is copied. */
+  static final Range MARKS = new Range(Bytes.of("x"), Bytes.of("y"));
 
   private static final byte BODY = 'c';
   private static final byte DATA = 'd';

@@ -38,6 +38,7 @@ final class Splitting {
   private final Desk desk;
   private final Voting voting;
   private final Decisions decisions;
+  private final Forgetting forgetting;
   private final Thinning thinning;
   private final Settings.Copying limits;
   private final boolean keepsBookmarks;
@@ -62,10 +63,17 @@ final class Splitting {
 
   private boolean keepsLead;
 
-  Splitting(Desk desk, Voting voting, Decisions decisions, Thinning thinning, Settings settings) {
+  Splitting(
+      Desk desk,
+      Voting voting,
+      Decisions decisions,
+      Forgetting forgetting,
+      Thinning thinning,
+      Settings settings) {
     this.desk = desk;
     this.voting = voting;
     this.decisions = decisions;
+    this.forgetting = forgetting;
     this.thinning = thinning;
     limits = settings.copying();
     keepsBookmarks = settings.upkeep().isPresent();
@@ -264,7 +272,8 @@ final class Splitting {
       context.mark("resumed a copy");
       Stored.CopyProgress progress = desk.bookmark.progress();
       desk.bookmark.onSent(first);
-      courier.resume(copy.resume(progress), progress.labels(), context);
+      courier.resume(
+          copy.resume(progress, forgetting.forgottenBelow()), progress.labels(), context);
       return;
     }
     desk.bookmark.drop();

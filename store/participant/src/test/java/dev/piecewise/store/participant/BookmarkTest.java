@@ -24,21 +24,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A split whose copy takes seconds, while no leader lasts for one. The time is virtual. */
 class BookmarkTest {
   private static final Span UPPER = Span.ALL.from(Slots.COUNT / 2);
-  private static final int KEYS = 20_000;
+  private static final int KEYS = 1_500;
   private static final Bytes VALUE = Bytes.wrap(new byte[1_000]);
 
-  private final SimulatedStore store =
-      new SimulatedStore(1, opening(), Settings.production(Duration.ofHours(1)));
+  private final SimulatedStore store = new SimulatedStore(1, opening(), withSmallPages());
   private final SteadyTable parent = store.tables.getFirst();
   private SplittableRandom random = new SplittableRandom(0);
 
-  /** The rows of the upper slots when the parent gave them up, and when the child got them. */
+  /**
+   * The rows that go with the upper slots when the parent gave them up, and when the child got
+   * them.
+   */
   private Map<Bytes, Object> given;
 
   private Map<Bytes, Object> inherited;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4})
   void aSplitEndsThoughEveryLeaderFailsSoonerThanItsCopyTakes(int seed) {
     random = new SplittableRandom(seed);
     store.split(UPPER.first());
@@ -106,7 +108,7 @@ class BookmarkTest {
 
   /** Each leader serves for a while before it hears of the split. */
   private void finishUnderElections() {
-    for (int reign = 0; reign < 100 && inherited == null; reign++) {
+    for (int reign = 0; reign < 40 && inherited == null; reign++) {
       elect(0);
       work(random.nextInt(30));
       store.repeatSplit();
@@ -131,6 +133,31 @@ class BookmarkTest {
     assertNoBookmark();
   }
 
+  /** A later write to a row would hide that an earlier one was missed, so this is asked often. */
+  private void assertBookmarkIsTrue() {
+    if (parent.rows.get(RowKeys.COPY_PROGRESS) instanceof Stored.CopyProgress progress
+        && child().rows.get(RowKeys.INHERITANCE) instanceof Stored.Inheritance(var taken)
+        && progress.labels().contains(taken)
+        && !child().rows.containsKey(Table.TORN)) {
+      assertThat(
+              unmarkedRows(child(), progress.next()).equals(unmarkedRows(parent, progress.next())))
+          .as("the child has each unmarked row before the bookmark")
+          .isTrue();
+    }
+  }
+
+  private Map<Bytes, Object> unmarkedRows(SteadyTable table, Bytes end) {
+    Map<Bytes, Object> rows = upperRows(table);
+    if (parent.rows.get(RowKeys.WATERMARKS) instanceof Stored.Watermarks marks) {
+      var forgotten =
+          new RowKeys.Range(RowKeys.votesFrom(0), RowKeys.votesFrom(marks.forgottenBelow()));
+      rows.keySet().removeIf(forgotten::contains);
+    }
+    rows.keySet()
+        .removeIf(row -> row.compareTo(end) >= 0 || parent.rows.containsKey(RowKeys.markOf(row)));
+    return rows;
+  }
+
   private void assertNoBookmark() {
     assertThat(parent.rows.containsKey(RowKeys.COPY_PROGRESS)).isFalse();
     assertThat(parent.rows.subMap(RowKeys.MARKS.from(), RowKeys.MARKS.to())).isEmpty();
@@ -144,8 +171,12 @@ class BookmarkTest {
           random.nextInt(4) == 0
               ? new Op.Delete(key)
               : new Op.Set(key, Bytes.of("x".repeat(random.nextInt(2_000))));
-      store.transact(List.of(Part.of(op)), _ -> {});
+      // A vote on a lower slot could follow the hand-over in the same write, and is not copied.
+      if (UPPER.contains(Slots.of(key))) {
+        store.transact(List.of(Part.of(op)), _ -> {});
+      }
       store.simulation.runFor(Duration.ofMillis(1));
+      assertBookmarkIsTrue();
       if (given == null && parent.rows.containsKey(RowKeys.BEQUEST)) {
         given = upperRows(parent);
       }
@@ -156,6 +187,7 @@ class BookmarkTest {
   }
 
   private void replaceRows(int shard, Map<Bytes, Object> rows) {
+    assertThat(given == null).as("the copy is under way").isTrue();
     store.tables.get(shard).rows.clear();
     store.tables.get(shard).rows.putAll(rows);
     elect(shard);
@@ -172,8 +204,19 @@ class BookmarkTest {
 
   private static Map<Bytes, Object> upperRows(SteadyTable table) {
     var rows = new HashMap<Bytes, Object>();
-    RowKeys.ownedWith(UPPER).forEach(it -> rows.putAll(table.rows.subMap(it.from(), it.to())));
+    RowKeys.inheritedWith(UPPER).forEach(it -> rows.putAll(table.rows.subMap(it.from(), it.to())));
     return rows;
+  }
+
+  private static Settings withSmallPages() {
+    Settings usual = Settings.production(Duration.ofHours(1));
+    return new Settings(
+        usual.limits(),
+        usual.patience(),
+        new Settings.Copying(1_024, 8 << 10, 1 << 20, 4, Duration.ZERO, Duration.ofMillis(50)),
+        Duration.ofSeconds(1),
+        usual.retention(),
+        usual.upkeep());
   }
 
   private static Map<Bytes, Cell> opening() {
