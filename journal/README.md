@@ -73,7 +73,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B45 | [A restart after `recover` stopped everything](bug-45-restart-after-recover.md) | Fixed |
 | B46 | [`recover` waited for ever if tables were lost](bug-46-recover-with-lost-tables.md) | Fixed |
 | B47 | [A copy onto a slow disk started again for ever](bug-47-copy-onto-a-slow-disk.md) | Fixed |
-| B48 | [A busy shard's lost replica was never repaired](bug-48-busy-shard-is-never-repaired.md) | Partly fixed |
+| B48 | [A busy shard's lost replica was never repaired](bug-48-busy-shard-is-never-repaired.md) | Fixed |
 | B49 | [Keys with one hash made `SCAN` stop a leader, and `FLUSHALL` kill nodes](bug-49-keys-with-one-cursor.md) | Fixed |
 | B50 | [A client that half-closed was read past every limit](bug-50-half-close.md) | Fixed |
 | B51 | [24 clients in `MULTI` ran a node out of heap](bug-51-multi-queue.md) | Fixed |
@@ -95,7 +95,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B67 | [A split's child without a quorum is hidden, and its parent is never repaired](bug-67-child-without-a-quorum.md) | Fixed |
 | B69 | [A node with a hung disk is never replaced](bug-69-bad-disk-is-never-replaced.md) | Fixed |
 | B68 | [`recover` never ends if a splitting shard or its child has lost all replicas](bug-68-recover-waits-for-a-split.md) | Fixed |
-| B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Partly fixed |
+| B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Fixed |
 | B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |
 | B72 | [`client_info()` of redis-py failed](bug-72-client-info.md) | Fixed |
 | B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Partly fixed |

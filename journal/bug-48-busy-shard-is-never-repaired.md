@@ -1,6 +1,6 @@
 # B48. A busy shard's lost replica was never repaired
 
-**State: fixed, unless a node logs more than seven eighths of its heap during one copy.**
+**State: fixed**, in two steps.
 
 **How it showed.** One disk of three was lost while one shard of 64, which held 400 MiB, took 5 MiB of writes a second. Whole copies were made and thrown away, one after
 the other, until the writes stopped. Meanwhile a restart of another node stopped the shard. An independent review found it.
@@ -21,11 +21,27 @@ now sees the repair after 15 s under 5.0 MiB/s.
 
 **Cost.** One lagging follower can now make a node use its whole budget for one shard. The budget is the same.
 
-**The condition that stays.** A node must have more heap than it logs during one repair, as `docs/running.md` has always said, and it now says that an eighth must be spare. That advice was untrue unless all shards were equally busy.
-A copy under more writes than that still starts again. To end it too, the copier would have to apply the log while it copies, or the shard would have to turn writes away. Neither was tried.
+**Review.** An independent review read `LogBudget` for a log without a bound, and found none: a replica within its share keeps no more than that, and the others give way at each input while the pool is full.
+It also showed what remained: a copy still started again for ever if its leader's node logged more than seven eighths of its heap during each.
 
-**The test of the remainder.** `known-issues/run B48` runs [copy-outlasts-the-log.py](../known-issues/scripts/copy-outlasts-the-log.py), which is expected to fail.
+## The second step: slow the writes after a copy in vain
 
-**The fix left to try.** Slow the shard's writers while its copier makes progress and the pool is nearly full. A copier that answers but has stalled must not stop them.
+**Fix.** A leader's table tells its log of each full chunk that it sends (`Log.Copied`). From these a `Repair` knows whether the copier makes progress, and for how many heartbeats. When the copier begins again because the log has
+been cut past its copy, the leader divides half of the log that it was able to keep by those heartbeats, and its `Throttle` appends no more than that in each. If that copy is in vain too, the pace is worked out again, and is lower.
+Proposals wait in order, in no log, so to the protocol they are only late. The participant's own limits bound them.
 
-**Review.** An independent review read `LogBudget` for a log without a bound, and found none: a replica within its share keeps no more than that, and the others give way at each input while the pool is full. It added the test of the remainder.
+The limit ends when the follower has caught up or restarts. It is lifted while the follower is unreachable, which takes 2 s at most, and after 10 s without a further chunk or entry. Asking for one chunk again and again is no progress.
+
+| Other option | Why not |
+|---|---|
+| Stop the writes while the pool is nearly full | A large shard would take no writes for most of its copy, which is worse than the bug |
+| Slow them during the first copy | The leader does not know how long it will take, and would slow repairs that need no help |
+| Have the copier apply the log while it copies | It changes what a follower acknowledges, and still does not end if the writes outrun the link |
+
+**Tests.** `LogBudgetTest.afterACopyInVainWritesAreSlowedUntilTheNextHasEnded` fails without the limit. Three more show that a copier which dies, stalls or restarts holds nothing back, and one that a copy which begins again for another reason
+slows nothing. `PacingTest` covers the table's part. No check reaches the limit, since the checker's pools have no bound. The known issue's script lost one disk of three under 10 MiB of writes a second, with a copy of 40 s and a heap of 256 MiB.
+The repair had never ended, and now ended after 96 s, with 6.3 MiB/s of writes on average.
+
+**Cost.** One whole copy is still wasted. During the next, the shard writes about half of its node's heap in all, or less if other shards hold the pool, and writes wait for heartbeats, which are half a second apart. Under more load than that they queue, and
+may time out or be refused, and transactions hold their keys on other shards meanwhile. A very slow copier that does make progress slows the shard for as long as it needs. What a leader has learnt ends with its reign,
+so such a repair needs one leader to last for two copies. `Log.Copied` is a new type, but is neither stored nor sent to another node.

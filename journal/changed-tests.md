@@ -465,3 +465,8 @@ It judged by reading, and planted no bugs.
 
 The same kind of review found the changes for B180 as strict, and also that B126's script now has a heap of 512 MiB, on which it shows. It no longer covers the standard heap.
 Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+# For B48 and B70
+
+The two scripts of known issues are gone, and `LogBudgetTest` and `BookmarkTest` take their place. No existing test changed. Of their helpers, `SimulatedStore` can now repeat a split's order and call it off,
+and `SteadyTable` tells a later reign that it is torn, as the real table does.
