@@ -86,6 +86,21 @@ class BookmarkTest {
     assertThat(store.simulation.marked("restarted a copy")).isOne();
   }
 
+  /** They are deleted by a range, which leaves no mark. */
+  @Test
+  void votesThatAreForgottenBetweenTwoCopiesAreDeletedInTheChild() {
+    copyUnderASecondLeader();
+    while (child().rows.tailMap(RowKeys.votesFrom(0)).size() < 300) {
+      work(1);
+    }
+    elect(0);
+    store.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(parent.rows.values()).noneMatch(Stored.Cast.class::isInstance);
+    finishUnderElections();
+
+    assertThat(store.simulation.marked("dropped an earlier copy")).isOne();
+  }
+
   @Test
   void aSplitThatIsCalledOffLeavesNoBookmark() {
     copyUnderASecondLeader();
