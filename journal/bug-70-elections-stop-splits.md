@@ -37,8 +37,8 @@ other rows could be older than that. It now takes a label that no parcel follows
 **What failed.** The first version left the votes out of the bookmark, so each leader copied them all again. The second read marks until it met an empty page, which never came while new votes were marked. `BookmarkTest` showed both as a split that did not end.
 
 **Tests.** In `BookmarkTest`, no leader lasts for a third of a second, while keys come and go. The split must end with exactly the parent's rows in the child, and the bookmark's promise is compared with both tables after every millisecond.
-Other cases take the parent back, take the child back, tear the child, and call the split off. All fail without bookmarks. `participant.split.resumed` samples crashes from states in which a row is marked.
-RESULT
+Other cases take the parent back, take the child back, tear the child, forget votes between two copies, and call the split off. All fail without bookmarks. `participant.split.resumed` samples crashes from states in which a row is marked.
+With the known issue's script, which paused each leader of a shard with 120 MB to copy, the split had never ended. It now ended after 45 s, in its seventh copy. In a like run under 30,000 writes and deletions, every key and the count of keys were right afterwards.
 
 **Cost.** A split that has lost a leader waits for one more commit for each parcel, and writes a mark for each change to a row that it has copied. The first leader's work is still lost. A reign must be long enough for the order to arrive,
 and the last one for some twenty parcels. There are two new stored types, `CopyProgress` and `Changed`, and a new peer message, `Resume`. A version without them must not lead a shard that has a bookmark, since it would write no marks.
