@@ -505,3 +505,9 @@ The 27 older ones name the same check, violation and blame as before, and where 
 | `copy-of-a-salvage-clears-an-old-log`, `followers-forget-what-the-leader-has-not-synced` | They are new. In the first a replica is cleared after its client has taken a copy. In the second a follower deletes an entry that its crashed leader lacks |
 | `sole-member-counts-an-old-support`, `former-replicas-elect-a-leader`, `live-node-is-declared-lost`, `credits-withhold-each-other`, `deposed-leader-commits-its-decline`, `forgotten-attempt-is-never-decided`, `repeated-split-copies-attempts-without-rows` | New runs with unchanged patches. Their last steps fit their bugs; the rest was not read step by step |
 | `old-disks-take-a-shard-back` | A new run, whose patch takes out two rules. As judged above, the trace alone no longer guards the floor, and `store.former-replicas.moved-back` does |
+Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+# For B48 and B70
+
+The two scripts of known issues are gone, and `LogBudgetTest` and `BookmarkTest` take their place. No existing test changed. Of their helpers, `SimulatedStore` can now repeat a split's order and call it off,
+and `SteadyTable` tells a later reign that it is torn, as the real table does.

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again.
+ * What a child has yet to be sent of some slots. It is all in memory, so a new leader starts again,
+ * or goes on from a {@link Bookmark}.
  *
  * <p>The table answers a scan with exactly the writes that it has acknowledged. So pages and
  * acknowledged writes, taken in the order in which they come, add up to the committed table, and no
@@ -36,8 +37,15 @@ final class Copy {
   /** The keys that come or go in writes that the table has yet to acknowledge. */
   private final Deque<Turnover> turnover = new ArrayDeque<>();
 
+  /** The marked rows that are to be read next. */
+  private final List<Bytes> stale = new ArrayList<>();
+
+  /** The rows whose changes are in the latest parcel. */
+  private List<Bytes> carried = List.of();
+
   private long backlogBytes;
   private int chases;
+  private boolean resumed;
 
   /** How many of the rows that have been read are now keys with values. */
   private long keys;
@@ -50,16 +58,56 @@ final class Copy {
     unread = new ArrayDeque<>(ranges);
   }
 
+  /**
+   * Skips the rows before a bookmark, apart from those that are marked. Returns the changes by
+   * which the child drops whatever it has beyond, and the votes that are forgotten by now.
+   */
+  List<Disk.Change> resume(Stored.CopyProgress progress, long forgottenBelow) {
+    keys = progress.keys();
+    resumed = true;
+    unread.add(RowKeys.MARKS);
+    while (unread.getFirst().to().compareTo(progress.next()) <= 0) {
+      unread.removeFirst();
+    }
+    if (unread.getFirst().contains(progress.next())) {
+      unread.addFirst(new RowKeys.Range(progress.next(), unread.removeFirst().to()));
+    }
+    var drops = new ArrayList<Disk.Change>();
+    drops.add(new Disk.DeleteRange(RowKeys.UNDECIDED_TO, RowKeys.votesFrom(forgottenBelow)));
+    unread.stream()
+        .filter(rows -> !rows.equals(RowKeys.MARKS))
+        .forEach(rows -> drops.add(new Disk.DeleteRange(rows.from(), rows.to())));
+    return drops;
+  }
+
+  /** Where a bookmark may stand. It never passes a mark. */
+  Bytes nextRow() {
+    return hasRead(RowKeys.MARKS.from()) ? RowKeys.MARKS.from() : unread.getFirst().from();
+  }
+
+  /** The rows of the latest parcel's changes that have not been changed again since. */
+  List<Bytes> delivered() {
+    return carried.stream().filter(row -> !backlog.containsKey(row)).toList();
+  }
+
   long keys() {
     return keys;
   }
 
+  long keysOnceWritten() {
+    return keys + turnover.stream().filter(it -> hasRead(it.row())).mapToInt(Turnover::delta).sum();
+  }
+
   boolean isRead() {
-    return unread.isEmpty();
+    return unread.isEmpty() && stale.isEmpty();
   }
 
   /** Whether new writes have to wait, or the copy would never catch up with them. */
   boolean isBehind() {
+    // What a leader leaves unsent, the next finds marked. That must be less than it has sent.
+    if (resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.parcelBytes()) {
+      return true;
+    }
     return backlogBytes > limits.backlogBytes() || chases > limits.chases();
   }
 
@@ -70,7 +118,10 @@ final class Copy {
     return backlogBytes + coming <= limits.parcelBytes();
   }
 
-  Table.Scan nextPage(long reign) {
+  Table.Query nextPage(long reign) {
+    if (!stale.isEmpty()) {
+      return new Table.Read(reign, Question.COPY.id(), stale);
+    }
     RowKeys.Range range = unread.getFirst();
     return new Table.Scan(
         reign,
@@ -83,6 +134,16 @@ final class Copy {
 
   /** The parcel for a page. Changes get no more of it than the page, so they cannot starve it. */
   List<Disk.Change> parcelWith(List<Disk.Row> page) {
+    if (!stale.isEmpty()) {
+      stale.forEach(row -> follow(new Disk.Delete(row)));
+      stale.clear();
+      page.forEach(row -> follow(new Disk.Put(row.key(), row.value())));
+      return takeChanges();
+    }
+    if (RowKeys.MARKS.contains(unread.getFirst().from())) {
+      takeMarks(page);
+      return takeChanges();
+    }
     List<Disk.Change> changes = takeChanges();
     long bytes = 0;
     for (Disk.Row row : page) {
@@ -125,6 +186,25 @@ final class Copy {
     return List.copyOf(backlog.values());
   }
 
+  /** Takes as many as stand for a parcel's worth of rows. */
+  private void takeMarks(List<Disk.Row> marks) {
+    unread.removeFirst();
+    long bytes = 0;
+    for (Disk.Row mark : marks) {
+      stale.add(RowKeys.markedBy(mark.key()));
+      // The table may have ended the page by the size of the marks themselves.
+      bytes += Sizes.of(mark.key(), mark.value()) + ((Stored.Changed) mark.value()).rowBytes();
+      if (stale.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
+        unread.addFirst(new RowKeys.Range(RowKeys.after(mark.key()), RowKeys.MARKS.to()));
+        // New votes are marked last, and could keep the end out of reach.
+        if (RowKeys.ATTEMPTS.contains(stale.getLast())) {
+          chases = Math.min(chases, limits.chases()) + 1;
+        }
+        return;
+      }
+    }
+  }
+
   private void follow(Disk.Change change) {
     Bytes row = RowKeys.of(change);
     // A range is filed under its end, but its beginning may have been read.
@@ -141,14 +221,15 @@ final class Copy {
       changes.add(backlog.pollFirstEntry().getValue());
       backlogBytes -= Sizes.of(changes.getLast());
     }
+    carried = changes.stream().map(RowKeys::of).toList();
     return changes;
   }
 
   private boolean hasRead(Bytes row) {
-    return isRead() || row.compareTo(unread.getFirst().from()) < 0;
+    return unread.isEmpty() || row.compareTo(unread.getFirst().from()) < 0;
   }
 
   private boolean covers(Bytes row) {
-    return ranges.stream().anyMatch(range -> range.contains(row));
+    return RowKeys.isIn(ranges, row);
   }
 }
