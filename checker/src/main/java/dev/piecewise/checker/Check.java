@@ -231,7 +231,7 @@ public final class Check implements Cloneable {
   }
 
   public Result run(Options options) {
-    return new Checker(this, options).run();
+    return Checker.run(this, options);
   }
 
   /** Runs a trace of this check again, step for step. */

@@ -11,6 +11,8 @@ import dev.piecewise.checker.search.Agenda;
 import dev.piecewise.machine.Context;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,29 @@ class AgendaTest {
         List.of(4, 5, 6, 7).forEach(answer -> context.send(Fixtures.ALICE.at(0), answer));
         context.send(context.self(Fixtures.BOB), 3);
       }
+    }
+  }
+
+  private static final CompletableFuture<Boolean> MAY_BE_READ = new CompletableFuture<>();
+
+  /** To read a suite initializes the classes whose constants it uses. */
+  record SlowToRead() implements Suite {
+    static final String NAME = "" + MAY_BE_READ.completeOnTimeout(true, 1, TimeUnit.MINUTES).join();
+
+    @Override
+    public List<Check> checks() {
+      return List.of(Check.named(NAME));
+    }
+  }
+
+  @Test
+  void theTimeEndsEvenWhileASuiteIsBeingRead() {
+    try {
+      List<Result> results = run(OPTIONS.suite(SlowToRead.class), Duration.ofMillis(100), ENDLESS);
+      assertThat(MAY_BE_READ).isNotDone();
+      assertThat(results.getFirst().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    } finally {
+      MAY_BE_READ.complete(true);
     }
   }
 

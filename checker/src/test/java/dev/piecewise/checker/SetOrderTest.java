@@ -424,6 +424,15 @@ class SetOrderTest {
     }
   }
 
+  static final class SortsByText extends Looker {
+    final Set<Key> all = new HashSet<>(List.of(new Badge(List.of()), new Badge(List.of(Name.ANN))));
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = all.stream().sorted(Comparator.comparing(Key::toString)).toList();
+    }
+  }
+
   static final class Predicates {
     static Check with(Check check) {
       return check.invariant("one of them is first", _ -> both().iterator().next() > 0);
@@ -487,6 +496,7 @@ class SetOrderTest {
             ThroughATie::new,
             ThroughATieInATree::new,
             InAnInheritedMethod::new,
+            SortsByText::new,
             InTheMiddle::new,
             InACopy::new),
         check ->
@@ -575,15 +585,6 @@ class SetOrderTest {
     }
   }
 
-  static final class SortsByText extends Looker {
-    final Set<Key> all = new HashSet<>(List.of(new Badge(List.of()), new Badge(List.of(Name.ANN))));
-
-    @Override
-    public void receive(Object message, Context context) {
-      seen = all.stream().sorted(Comparator.comparing(Key::toString)).toList();
-    }
-  }
-
   @TestFactory
   Stream<DynamicTest> aMachineThatCannotPasses() {
     return forEach(
@@ -595,8 +596,7 @@ class SetOrderTest {
             ReusesAVariable::new,
             FillsAndAsks::new,
             HashesStrings::new,
-            HashesRecords::new,
-            SortsByText::new),
+            HashesRecords::new),
         check -> assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED));
   }
 

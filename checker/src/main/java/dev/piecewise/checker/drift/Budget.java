@@ -4,6 +4,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.search.Agenda;
+import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Rerun;
 import dev.piecewise.checker.step.Crew;
 import java.io.File;
@@ -100,7 +101,7 @@ final class Budget implements AutoCloseable {
   Result run(Check check) {
     return isTimed()
         ? runTogether(List.of(check), 0, false).getFirst()
-        : check.run(options.traces(scratch).progress(_ -> {}));
+        : new Checker(check, options.traces(scratch).progress(_ -> {})).run();
   }
 
   /** Runs checks until this budget ends. Their traces last only as long as the diagnosis. */

@@ -141,6 +141,7 @@ final class Execution implements Run {
     try {
       if (driver == null) {
         driver = subject.library.driver().apply(this);
+        subject.onDriver.accept(driver);
         view = new DriverView(driver, this);
       }
       sites.get(move.node).take(move, driver);

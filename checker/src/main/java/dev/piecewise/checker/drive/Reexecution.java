@@ -10,13 +10,17 @@ import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.Program;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** For the checker's own use: runs one check of a library, and says how far it got. */
 public final class Reexecution {
@@ -27,6 +31,9 @@ public final class Reexecution {
   private final Subject subject;
   private final Allowance allowance;
   private final Tally tally;
+
+  /** By the class of a driver, which is known only once one has been made. */
+  private final Map<Class<?>, Program> programs = new ConcurrentHashMap<>();
 
   /**
    * Starts the clock.
@@ -42,6 +49,17 @@ public final class Reexecution {
     subject = new Subject(check);
     allowance = new Allowance(options, share);
     tally = new Tally(subject);
+    subject.onDriver = driver -> programs.computeIfAbsent(driver.getClass(), this::beginReading);
+  }
+
+  private Program beginReading(Class<?> driver) {
+    var program = Program.ofLibrary(driver, subject.library.driver().getClass(), options.suite());
+    program.isReadBefore(() -> true);
+    return program;
+  }
+
+  private void requireDeterministic(BooleanSupplier timeUp) {
+    programs.values().forEach(each -> each.requireDeterministic(check.name(), timeUp));
   }
 
   /** Searches, and writes a trace if it finds a violation. */
@@ -56,10 +74,13 @@ public final class Reexecution {
         return crew.supervise(this::overflowed);
       }
       if (tally.failure() == null) {
+        requireDeterministic(allowance::isTimeUp);
         return held();
       }
       onViolation.run();
-      return crew.supervise(() -> violated(tally.failure()));
+      Result violated = crew.supervise(() -> violated(tally.failure()));
+      requireDeterministic(() -> false);
+      return violated;
     } catch (OutOfMemoryError _) {
       return result(Verdict.INCONCLUSIVE, Allowance.OUT_OF_MEMORY + ", after " + tally, null, null);
     } catch (Counterexample hang) {

@@ -16,6 +16,7 @@ import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A check of a library, and what all its executions share. */
 final class Subject {
@@ -24,6 +25,9 @@ final class Subject {
   final Coverage coverage;
 
   final Overflows overflows = new Overflows(this);
+
+  /** Is told of each driver that is made. */
+  Consumer<Driver> onDriver = _ -> {};
 
   private volatile Execution hanging;
 

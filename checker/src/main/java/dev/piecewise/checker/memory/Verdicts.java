@@ -68,8 +68,7 @@ public final class Verdicts {
       Result result, Fingerprints.Hash code, Optional<Effort> given, Set<Reached.Item> reached)
       throws IOException {
     Check check = result.check();
-    if (result.verdict() == Verdict.VIOLATED
-        || (result.verdict() == Verdict.INCONCLUSIVE && GaveUp.raisesAlarm(result.summary()))) {
+    if (refutesPasses(result)) {
       for (Path file : filesOf(check)) {
         if (file.getFileName().toString().startsWith(keyOf(check, code))) {
           Files.deleteIfExists(file);
@@ -90,6 +89,16 @@ public final class Verdicts {
     for (Path old : files.subList(0, Math.max(0, files.size() - KEPT_FOR_EACH_CHECK))) {
       Files.deleteIfExists(old);
     }
+  }
+
+  /** A search that merely ran out of time or memory changes nothing that is remembered. */
+  public static boolean isWorthLearning(Result result) {
+    return result.verdict().passed() || refutesPasses(result);
+  }
+
+  private static boolean refutesPasses(Result result) {
+    return result.verdict() == Verdict.VIOLATED
+        || (result.verdict() == Verdict.INCONCLUSIVE && GaveUp.raisesAlarm(result.summary()));
   }
 
   /** The hashes of the classes with which a check last ran and passed. */

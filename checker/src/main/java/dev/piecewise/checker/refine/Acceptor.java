@@ -47,7 +47,7 @@ public final class Acceptor {
     this.allowance = allowance;
     this.coverage = coverage;
     this.real = real;
-    model = Wiring.ofModel(real.check);
+    model = real.model();
     states = new ModelStates(model);
   }
 

@@ -4,7 +4,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
-import dev.piecewise.checker.step.Impurity;
+import dev.piecewise.checker.step.Program;
 import dev.piecewise.checker.step.Turns;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class Agenda {
   private final Duration time;
   private final Turns turns;
   private final Runnable onViolation;
-  private final long startNanos;
+  private final long startNanos = System.nanoTime();
   private final int deep;
 
   /**
@@ -46,12 +46,6 @@ public final class Agenda {
    * @param alarm runs as soon as one is, before its trace is shortened
    */
   public Agenda(List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
-    // The suites are read first. That counts as time, but leaves the searches half of it.
-    long begun = System.nanoTime();
-    items.stream()
-        .filter(item -> item.check.library().isEmpty())
-        .forEach(item -> Impurity.requireOrderUnseen(item.options.suite()));
-    startNanos = Math.max(begun, System.nanoTime() - Math.max(0, time.toNanos() / 2));
     this.items = items;
     this.time = time;
     turns = new Turns(threads);
@@ -67,6 +61,11 @@ public final class Agenda {
 
   /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
   public List<Result> run(Consumer<Result> listener) {
+    // The suites are read first, or the searches of the first would slow the reading of the last.
+    items.stream()
+        .filter(item -> item.check.library().isEmpty() && item.options.suite() != null)
+        .forEach(
+            item -> Program.of(item.options.suite()).isReadBefore(() -> !timeLeft().isPositive()));
     var results = new ArrayList<CompletableFuture<Result>>();
     try (var supervisors = Executors.newCachedThreadPool()) {
       for (Item item : items) {
@@ -78,6 +77,10 @@ public final class Agenda {
     } catch (CompletionException wrapper) {
       throw wrapper.getCause() instanceof RuntimeException cause ? cause : wrapper;
     }
+  }
+
+  private Duration timeLeft() {
+    return time.minusNanos(System.nanoTime() - startNanos);
   }
 
   /** With equal shares, a check whose runs are long would make only a handful. */
@@ -96,7 +99,7 @@ public final class Agenda {
     int threads = Math.ceilDiv(all.threads() * (samples ? 2 : 1), samples ? deep : items.size());
     Options own =
         all.threads(Math.min(threads, all.threads()))
-            .time(time.minusNanos(System.nanoTime() - startNanos))
+            .time(timeLeft())
             .memoryBytes(
                 all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
     Turns.Share share = turns.new Share(weightOf(item.check.search()));

@@ -14,7 +14,7 @@ import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Crew;
 import dev.piecewise.checker.step.GaveUp;
-import dev.piecewise.checker.step.Impurity;
+import dev.piecewise.checker.step.Program;
 import dev.piecewise.checker.step.Turns;
 import dev.piecewise.checker.world.History;
 import java.nio.file.Path;
@@ -66,13 +66,45 @@ public final class Checker {
     this.options = options;
   }
 
+  /**
+   * Runs a check that may have no suite. Its code is then known only as the search meets it, and is
+   * read afterwards.
+   */
+  public static Result run(Check check, Options options) {
+    var checker = new Checker(check, options);
+    Result result = checker.run();
+    if (options.suite() == null && checker.session != null && restsOnDeterminism(result)) {
+      checker.session.wiring.program().requireDeterministic(check.name(), () -> false);
+    }
+    return result;
+  }
+
   public Result run() {
     if (check.library().isPresent()) {
       return new Reexecution(check, options, share, onViolation).run();
     }
-    Impurity.requireOrderUnseen(options.suite());
+    var allowance = new Allowance(options, share);
+    try {
+      if (options.suite() != null) {
+        Program.of(options.suite())
+            .requireDeterministic(options.suite().getSimpleName(), allowance::isTimeUp);
+      }
+    } catch (GaveUp late) {
+      return new Result(
+          check,
+          Verdict.INCONCLUSIVE,
+          0,
+          0,
+          0,
+          0,
+          0,
+          List.of(),
+          late.getMessage(),
+          Optional.empty(),
+          Optional.empty());
+    }
     try (var crew = new Crew(options)) {
-      session = new Session(check, options, crew, new Allowance(options, share));
+      session = new Session(check, options, crew, allowance);
       if (isOnAgenda() && check.search().samples()) {
         share.favourWhile(() -> !session.coverage.missing().isEmpty());
       }
@@ -112,6 +144,12 @@ public final class Checker {
       summarize(Allowance.OUT_OF_MEMORY);
       return result(Verdict.INCONCLUSIVE, null, null);
     }
+  }
+
+  /** A pass must hold in every JVM, and a trace must replay in every one. */
+  private static boolean restsOnDeterminism(Result result) {
+    return result.verdict().passed()
+        || result.violation().filter(it -> it.kind() != Violation.Kind.NONDETERMINISM).isPresent();
   }
 
   private boolean isOnAgenda() {

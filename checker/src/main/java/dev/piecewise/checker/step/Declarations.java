@@ -10,6 +10,9 @@ import java.lang.classfile.Signature.ClassTypeSig;
 import java.lang.classfile.Signature.TypeArg;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +35,18 @@ final class Declarations {
               "java/(math/Big\\w+|time/(Duration|Instant)|util/(UUID|BitSet|Optional(Int|Long)))",
               "dev/piecewise/machine/(Bytes|Interface)"));
 
+  /** Two of these that compare as equal are equal. Two {@code BigDecimal}s need not be. */
+  private static final Pattern NEVER_TIES =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/(String|Character|Boolean|Byte|Short|Integer|Long|Float|Double)",
+              "java/(math/BigInteger|time/(Duration|Instant)|util/UUID)",
+              "dev/piecewise/machine/Bytes"));
+
+  private static final Pattern HOLDS_NO_RECORD =
+      Pattern.compile("java/lang/(StringBuilder|Class|Enum|Throwable|\\w*Exception)");
+
   private static final Pattern HASHES_ITS_PARTS =
       Pattern.compile("java/util/(List|Optional|Map\\$Entry|(Sorted|Navigable|Tree)?(Set|Map))");
 
@@ -41,12 +56,20 @@ final class Declarations {
 
   private static final Pattern MAY_BE_ANYTHING =
       Pattern.compile("java/(lang/(Object|Cloneable)|io/Serializable)");
-  private static final Signature ANYTHING = Signature.parseFrom("Ljava/lang/Object;");
+  static final Signature ANYTHING = Signature.parseFrom("Ljava/lang/Object;");
 
   private final Function<String, Optional<ClassModel>> classes;
 
-  Declarations(Function<String, Optional<ClassModel>> classes) {
+  /** Every type of which an object is made, or null if objects may also come from elsewhere. */
+  private final Set<String> made;
+
+  Declarations(Function<String, Optional<ClassModel>> classes, Set<String> made) {
     this.classes = classes;
+    this.made = made;
+  }
+
+  static String nameOf(ClassDesc type) {
+    return type.descriptorString().replaceAll("^L|;$", "");
   }
 
   /** The class that it extends and the interfaces that it implements. */
@@ -80,11 +103,95 @@ final class Declarations {
         .orElse(ANYTHING);
   }
 
+  /** The type of a call's result. It lacks its arguments if the JDK declares the method. */
+  Signature resultOf(InvokeInstruction call) {
+    return classes.apply(call.owner().asInternalName()).stream()
+        .flatMap(type -> type.methods().stream())
+        .filter(it -> it.methodName().equals(call.name()) && it.methodType().equals(call.type()))
+        .map(Declarations::resultOf)
+        .filter(ClassTypeSig.class::isInstance)
+        .filter(type -> !type.equals(ANYTHING))
+        .findFirst()
+        .orElseGet(() -> Signature.of(call.typeSymbol().returnType()));
+  }
+
+  /** The type of the keys or elements at 0, and of a map's values at 1. */
+  static Signature argumentOf(Signature type, int index) {
+    List<Signature> all = argumentsOf(type);
+    return index < all.size() && nameOf((ClassTypeSig) type).startsWith("java/util/")
+        ? all.get(index)
+        : ANYTHING;
+  }
+
+  static Signature collectionOf(Signature element) {
+    return element instanceof Signature.RefTypeSig reference
+        ? ClassTypeSig.of(ConstantDescs.CD_Collection, TypeArg.of(reference))
+        : ANYTHING;
+  }
+
+  /** Whether the natural order of these tells any two apart that are not equal. */
+  boolean neverTies(Signature type) {
+    return type instanceof ClassTypeSig named
+        && (NEVER_TIES.matcher(nameOf(named)).matches()
+            || classes
+                .apply(nameOf(named))
+                .filter(it -> it.flags().has(AccessFlag.ENUM))
+                .isPresent());
+  }
+
+  /**
+   * Whether the text of such a value may have that of this record in it, by way of collections and
+   * other records. What a {@code toString} that was written by hand prints is seen in its code.
+   */
+  boolean mayShow(Signature type, String record, Set<String> tried) {
+    if (!(type instanceof ClassTypeSig named)) {
+      return type instanceof Signature.ArrayTypeSig array
+          ? mayShow(array.componentSignature(), record, tried)
+          : !(type instanceof Signature.BaseTypeSig);
+    }
+    String name = nameOf(named);
+    ClassModel model = classes.apply(name).orElse(null);
+    if (model == null) {
+      return !HOLDS_NO_RECORD.matcher(name).matches()
+          && !HASHES_ALIKE.matcher(name).matches()
+          && (argumentsOf(type).isEmpty()
+              || argumentsOf(type).stream().anyMatch(each -> mayShow(each, record, tried)));
+    } else if (name.equals(record) || !tried.add(name)) {
+      return name.equals(record);
+    }
+    Stream<Signature> parts;
+    if (model.flags().has(AccessFlag.INTERFACE)) {
+      parts =
+          model
+              .findAttribute(Attributes.permittedSubclasses())
+              .map(
+                  it ->
+                      it.permittedSubclasses().stream().map(each -> Signature.of(each.asSymbol())))
+              .orElse(Stream.of(ANYTHING));
+    } else if (model.findAttribute(Attributes.record()).isPresent()) {
+      parts =
+          model.fields().stream()
+              .filter(field -> !field.flags().has(AccessFlag.STATIC))
+              .map(Declarations::typeOf);
+    } else {
+      parts =
+          model.superclass().stream()
+              .map(parent -> Signature.of(parent.asSymbol()))
+              .filter(parent -> !parent.equals(ANYTHING));
+    }
+    return parts.anyMatch(each -> mayShow(each, record, tried));
+  }
+
+  /** Whether equal values of this type have one hash code in every JVM. */
+  boolean hashesAlike(Signature type) {
+    return hashesAlike(type, new HashSet<>());
+  }
+
   /** Whether a hash set or map of this type has one order in every JVM. */
   boolean hasSteadyKeys(Signature type) {
     return mayBeHashed(type)
         && !argumentsOf(type).isEmpty()
-        && hashesAlike(argumentsOf(type).getFirst(), new HashSet<>());
+        && hashesAlike(argumentsOf(type).getFirst());
   }
 
   /** Whether it is declared to hold sets or maps that may not. */
@@ -125,10 +232,9 @@ final class Declarations {
       return false;
     } else if (type.flags().has(AccessFlag.INTERFACE)) {
       return type.findAttribute(Attributes.permittedSubclasses())
-          .filter(
-              it ->
-                  it.permittedSubclasses().stream()
-                      .allMatch(each -> hashesAlike(each.asInternalName(), assumed)))
+          .map(it -> it.permittedSubclasses().stream().map(ClassEntry::asInternalName))
+          .or(() -> implementationsOf(name))
+          .filter(all -> all.allMatch(each -> hashesAlike(each, assumed)))
           .isPresent();
     }
     return type.findAttribute(Attributes.record()).isPresent()
@@ -138,6 +244,25 @@ final class Declarations {
         && type.fields().stream()
             .filter(field -> !field.flags().has(AccessFlag.STATIC))
             .allMatch(field -> hashesAlike(typeOf(field), assumed));
+  }
+
+  /** Empty if they are not all known, or if one is a lambda. */
+  private Optional<Stream<String>> implementationsOf(String face) {
+    return Optional.ofNullable(made)
+        .map(all -> all.stream().filter(each -> isKindOf(each, face)).toList())
+        .filter(all -> !all.isEmpty() && all.stream().noneMatch(this::isInterface))
+        .map(List::stream);
+  }
+
+  private boolean isKindOf(String name, String face) {
+    return name.equals(face)
+        || classes.apply(name).stream()
+            .flatMap(Declarations::parentsOf)
+            .anyMatch(parent -> isKindOf(parent, face));
+  }
+
+  private boolean isInterface(String name) {
+    return classes.apply(name).filter(it -> it.flags().has(AccessFlag.INTERFACE)).isPresent();
   }
 
   private static boolean isMadeByTheCompiler(MethodModel method) {

@@ -1,6 +1,5 @@
 package dev.piecewise.checker.step;
 
-import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.machine.Machine;
@@ -13,6 +12,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -22,11 +22,13 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.net.URL;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,10 +40,10 @@ import java.util.stream.Stream;
  * Reads a machine's bytecode for clocks, randomness and threads. Running a handler twice cannot be
  * trusted to show them: two readings of a clock are usually equal. Nor does it show the order of a
  * set that is constant or new, which changes only from one JVM to the next. For that it also reads
- * the static initializers that the code relies on, monitors, predicates and factories, and whole
- * suites.
+ * the static initializers that the code relies on, monitors, predicates and factories, and a whole
+ * {@link Program}.
  */
-public final class Impurity {
+final class Impurity {
   private static final Pattern FORBIDDEN =
       Pattern.compile(
           String.join(
@@ -54,6 +56,20 @@ public final class Impurity {
               "java/util/UUID\\.randomUUID\\(.*",
               "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*",
               "java/lang/Thread\\.(start\\w*|of\\w+|currentThread)\\(.*"));
+
+  /** The scan cannot tell what these reach. */
+  private static final Pattern REFLECTS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/(Class|reflect/Constructor)\\.newInstance\\(.*",
+              "java/lang/reflect/(Method\\.invoke|Field\\.[gs]et|Proxy\\.newProxyInstance)\\(.*",
+              "java/lang/invoke/(MethodHandle\\.invoke|VarHandle\\.get).*",
+              "java/(util/ServiceLoader\\.load|io/ObjectInputStream\\.readObject).*"));
+
+  /** The descriptors of predicates, factories and drivers. */
+  private static final String CALLED_BY_THE_CHECKER =
+      "\\(Ldev/piecewise/[\\w/]+/(View|Ref|Run|Host);\\).*";
 
   /** Where the checker's own classes are, which are not read. */
   private static final String CHECKER =
@@ -87,26 +103,41 @@ public final class Impurity {
     }
   }
 
-  private final Class<?> machine;
+  private final Program program;
+
+  /**
+   * False if it is one class of a program, of whose objects only the methods that it calls count.
+   */
+  private final boolean whole;
+
+  private final List<ClassLoader> loaders;
   private final Set<MethodModel> reached = new LinkedHashSet<>();
   private final Map<String, Optional<ClassModel>> classes = new HashMap<>();
   private final Set<Call> seen = new LinkedHashSet<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
 
-  private Impurity(Class<?> machine) {
-    this.machine = machine;
-    if (machine.isHidden()) {
-      bodiesOf(machine).forEach(waiting::add);
-    } else {
-      callsInto(machine.getName().replace('.', '/')).forEach(waiting::add);
+  private Impurity(Program program, boolean whole) {
+    this.program = program;
+    this.whole = whole;
+    // Sorted, so that the same finding comes first in every JVM.
+    List<Class<?>> roots =
+        program.roots().stream().sorted(Comparator.comparing(Class::getName)).toList();
+    loaders =
+        roots.stream().map(Class::getClassLoader).filter(Objects::nonNull).distinct().toList();
+    for (Class<?> root : roots) {
+      (root.isHidden() ? bodiesOf(root, CALLED_BY_THE_CHECKER) : callsInto(nameOf(root)))
+          .filter(seen::add)
+          .forEach(waiting::add);
     }
   }
 
   /**
-   * A lambda does not tell which method is its body. So these are the bodies of all the predicates
-   * or factories that its class makes with the same interface and the same captured types.
+   * A lambda does not tell which method is its body. So these are the bodies of all that its class
+   * makes with the same interface and the same captured types.
+   *
+   * @param descriptor a pattern for what they take and return
    */
-  private Stream<Call> bodiesOf(Class<?> lambda) {
+  private Stream<Call> bodiesOf(Class<?> lambda, String descriptor) {
     String shape = shapeOf(lambda);
     return methodsOf(hostOf(lambda).replace('.', '/'))
         .flatMap(method -> method.code().stream().flatMap(CodeModel::elementStream))
@@ -116,12 +147,23 @@ public final class Impurity {
                     && site.type().equalsString(shape)
                     && site.bootstrapArgs().size() > 2
                     && site.bootstrapArgs().get(2) instanceof MethodTypeDesc type
-                    && type.descriptorString().matches("\\(Ldev/piecewise/\\w+/(View|Ref);\\).*"))
+                    && type.descriptorString().matches(descriptor))
         .flatMap(Impurity::callsOf);
   }
 
   private static Optional<String> findingOf(Class<?> type) {
-    return Optional.ofNullable(new Impurity(type).search());
+    var alone = new Impurity(new Program(Set.of(type), Map.of(), false), false);
+    return alone
+        .follow(Machine.class.isAssignableFrom(type) ? FORBIDDEN : null)
+        .or(alone::searchForOrder);
+  }
+
+  static Optional<String> findingOf(Program program) {
+    return new Impurity(program, true).searchForOrder();
+  }
+
+  static String nameOf(Class<?> type) {
+    return type.getName().replace('.', '/');
   }
 
   private static String shapeOf(Class<?> lambda) {
@@ -152,38 +194,63 @@ public final class Impurity {
             });
   }
 
+  private Optional<String> searchForOrder() {
+    var given = new HashMap<Object, Boolean>();
+    program
+        .held()
+        .forEach(
+            (field, nested) ->
+                placesOf(field).forEach(it -> given.merge(it, nested, Boolean::logicalOr)));
+    do {
+      // A driver is read as the class that it turned out to be, however it was made.
+      Optional<String> unread = follow(whole && !program.driven() ? REFLECTS : null);
+      if (unread.isPresent()) {
+        return unread.map(call -> call + ", and what that reaches cannot be read");
+      }
+    } while (addInitializers());
+    var declarations = new Declarations(this::classOf, program.driven() ? made() : null);
+    return Optional.ofNullable(
+        new UnorderedFlow(this::loaderOf, List.copyOf(reached), declarations).search(given));
+  }
+
+  /** Where the code finds the value of a field. What a lambda holds is an argument of its body. */
+  private List<Object> placesOf(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    if (!owner.isHidden()) {
+      return List.of(nameOf(owner) + "." + field.getName());
+    }
+    int slot =
+        Stream.of(owner.getDeclaredFields())
+            .takeWhile(each -> !each.equals(field))
+            .mapToInt(each -> TypeKind.from(each.getType()).slotSize())
+            .sum();
+    List<Call> bodies = bodiesOf(owner, ".*").toList();
+    bodies.stream().filter(seen::add).forEach(waiting::add);
+    return bodies.stream()
+        .<Object>map(body -> new UnorderedFlow.Parameter(body.name + body.descriptor, slot))
+        .toList();
+  }
+
+  /** The classes that the code constructs, and the interfaces that it makes lambdas of. */
+  private Set<String> made() {
+    return Stream.concat(
+            seen.stream().filter(call -> call.name.equals("<init>")).map(Call::owner),
+            reached.stream()
+                .flatMap(method -> method.code().orElseThrow().elementStream())
+                .flatMap(
+                    element ->
+                        element instanceof InvokeDynamicInstruction site
+                            ? Stream.of(Declarations.nameOf(site.typeSymbol().returnType()))
+                            : null))
+        .collect(Collectors.toSet());
+  }
+
   /**
-   * Reads all that a suite can make as one program, since a set may be made by one machine, factory
-   * or the suite itself, and iterated by another or by a predicate.
+   * Reads all that the waiting calls reach, as far as the first call that is forbidden.
    *
-   * @param suite null if the check has none
-   * @throws CompositionError if any of that code can see the JVM's order of a set
+   * @param forbidden null if none is
    */
-  public static synchronized void requireOrderUnseen(Class<? extends Suite> suite) {
-    Optional<String> finding = Optional.ofNullable(suite).flatMap(FINDINGS::get);
-    if (finding.isPresent()) {
-      throw new CompositionError(
-          "The checks of %s are not deterministic: %s. Use a list, a TreeSet or a TreeMap.",
-          suite.getSimpleName(), finding.get());
-    }
-  }
-
-  private String search() {
-    String forbidden = follow(Machine.class.isAssignableFrom(machine));
-    if (forbidden != null) {
-      return forbidden;
-    }
-    while (addInitializers()) {
-      follow(false);
-    }
-    return new UnorderedFlow(machine, List.copyOf(reached), new Declarations(this::classOf))
-        .search();
-  }
-
-  /**
-   * Reads all that the waiting calls reach. If it is strict, it returns the first forbidden call.
-   */
-  private String follow(boolean strict) {
+  private Optional<String> follow(Pattern forbidden) {
     while (!waiting.isEmpty() || addImplementations()) {
       Call caller = waiting.remove();
       List<MethodModel> found = methodsFor(caller);
@@ -195,15 +262,15 @@ public final class Impurity {
                   .flatMap(method -> method.code().orElseThrow().elementStream())
                   .flatMap(Impurity::callsOf);
       for (Call callee : callees.toList()) {
-        if (strict
-            && FORBIDDEN.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
-          return caller + " calls " + callee;
+        if (forbidden != null
+            && forbidden.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
+          return Optional.of(caller + " calls " + callee);
         } else if (seen.add(callee)) {
           waiting.add(callee);
         }
       }
     }
-    return null;
+    return Optional.empty();
   }
 
   /** A constant that is in order may have got that order from a set. */
@@ -222,7 +289,7 @@ public final class Impurity {
 
   /**
    * A call may also reach a method of that name in any class that the code constructs. The checker
-   * may call any method of what a suite constructs.
+   * may call any method of what a whole program constructs.
    */
   private boolean addImplementations() {
     Set<String> called =
@@ -232,8 +299,7 @@ public final class Impurity {
           .filter(
               call ->
                   !call.name.equals("<init>")
-                      && (Suite.class.isAssignableFrom(machine)
-                          || called.contains(call.name + call.descriptor)))
+                      && (whole || called.contains(call.name + call.descriptor)))
           .filter(seen::add)
           .forEach(waiting::add);
     }
@@ -283,7 +349,7 @@ public final class Impurity {
               .map(
                   body ->
                       new Call(
-                          body.owner().descriptorString().replaceAll("^L|;$", ""),
+                          Declarations.nameOf(body.owner()),
                           body.methodName(),
                           body.lookupDescriptor()));
       default -> Stream.empty();
@@ -298,11 +364,23 @@ public final class Impurity {
     return classes.computeIfAbsent(owner, this::read);
   }
 
+  /** A library may have a loader of its own, which sees all that those of the other roots do. */
+  private ClassLoader loaderOf(String owner) {
+    return loaders.stream()
+        .filter(loader -> loaders.size() == 1 || loader.getResource(owner + ".class") != null)
+        .max(Comparator.comparingLong(Impurity::depthOf))
+        .orElseGet(ClassLoader::getPlatformClassLoader);
+  }
+
+  private static long depthOf(ClassLoader loader) {
+    return Stream.iterate(loader, Objects::nonNull, ClassLoader::getParent).count();
+  }
+
   private Optional<ClassModel> read(String owner) {
     if (owner.startsWith("java/") || owner.startsWith("org/slf4j/")) {
       return Optional.empty();
     }
-    URL file = machine.getClassLoader().getResource(owner + ".class");
+    URL file = loaderOf(owner).getResource(owner + ".class");
     if (file == null || file.getProtocol().equals("jrt") || file.toString().startsWith(CHECKER)) {
       return Optional.empty();
     }

@@ -84,6 +84,7 @@ public final class Local {
       callback.unwatched(
           () -> {
             requireUnshared(machine, another, wiring.nameOf(home.part()));
+            wiring.vet(machine.getClass(), wiring.nameOf(home.part()));
             Impurity.requireNone(home.binding().factory().getClass(), wiring.nameOf(home.part()));
             return null;
           });
@@ -104,7 +105,6 @@ public final class Local {
           piece,
           "Each machine needs state of its own. Copy it, or make it immutable.");
     }
-    Impurity.requireNone(one.getClass(), piece);
   }
 
   void stop() {

@@ -20,7 +20,7 @@ public final class Monitors {
               () -> "the factory of the monitor \"" + watch.name() + "\"",
               () -> wiring.composition.name(watch.scope()));
       all.add(callback.call(watch.factory()));
-      Impurity.requireNone(all.getLast().getClass(), wiring.composition.name(watch.scope()));
+      wiring.vet(all.getLast().getClass(), wiring.composition.name(watch.scope()));
     }
   }
 

@@ -1,13 +1,16 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.value.Values;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.Signature;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.StringEntry;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
@@ -19,6 +22,7 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.LocalVariableType;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
@@ -33,8 +37,10 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +50,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,6 +115,26 @@ final class UnorderedFlow {
   private static final Pattern TAKES_OUT =
       Pattern.compile("java/util/\\w+\\.(get|getOrDefault|getFirst|getLast|orElseThrow)\\(.*");
 
+  /** Each puts what it is given in the natural order, and leaves ties as they came. */
+  private static final Pattern SORTS =
+      Pattern.compile("java/util/(Tree(Set|Map)\\.<init>\\(|stream/Stream\\.sorted\\(\\)).*");
+
+  /** The result of each has the keys or elements of the first thing that it is given. */
+  private static final Pattern KEEPS_KEYS =
+      Pattern.compile(
+          "java/util/(?!Arrays)\\w+\\.(keySet|stream|copyOf|requireNonNull|unmodifiable(Set|Map|Collection))\\(.*");
+
+  private static final Pattern HASH_CODE =
+      Pattern.compile(
+          ".*\\.hashCode\\(\\)I|java/util/(Objects|Arrays)\\.(hash|hashCode|deepHashCode)\\(.*");
+
+  /** In the JDK, each may call the {@code toString} of what it takes last. */
+  private static final Pattern PRINTS =
+      Pattern.compile(
+          "toString\\(\\).*|(valueOf|append|insert|(deepT|t)oString|format\\w*|print\\w*)\\(.*"
+              + ANY
+              + ".*\\).*");
+
   /** A sorted collection that exists already may have a comparator with ties. */
   private static final Pattern BLIND =
       Pattern.compile(
@@ -114,8 +142,8 @@ final class UnorderedFlow {
               "|",
               "java/.*\\.(contains(All|Key|Value)?|isEmpty|size|clear|equals|hashCode)\\(.*",
               "java/util/\\w+\\.(removeAll|retainAll|disjoint)\\(.*",
-              "java/util/(Tree(Set|Map)\\.<init>|Enum(Set|Map)\\.(<init>|addAll|putAll|copyOf))\\(.*",
-              "java/util/stream/Stream\\.(sorted|count)\\(\\).*",
+              "java/util/Enum(Set|Map)\\.(<init>|addAll|putAll|copyOf)\\(.*",
+              "java/util/stream/Stream\\.count\\(\\).*",
               "dev/piecewise/checker/(Piece\\.(startOn|reserve)|Faults\\.<init>)\\(.*",
               "dev/piecewise/machine/(Model)?Context\\.(cancel|note)\\(.*"));
 
@@ -142,23 +170,20 @@ final class UnorderedFlow {
     }
 
     static boolean isOrderly(Mark mark) {
-      return mark == null || mark.equals(STEADY) || mark.equals(BY_TEXT);
+      return mark == null || mark.equals(STEADY);
     }
   }
 
   /** On the stack only: a collection whose type admits no hash set or map with unsteady keys. */
   private static final Mark STEADY = new Mark("steady", false);
 
-  /** On the stack only: {@code toString}, or a comparator by it, which is taken to have no ties. */
-  private static final Mark BY_TEXT = new Mark("by text", false);
-
   private record Variable(Label at, int slot) {}
 
   private record Operand(Label at, int fromTop) {}
 
-  private record Parameter(String method, int slot) {}
+  record Parameter(String method, int slot) {}
 
-  private final Class<?> machine;
+  private final Function<String, ClassLoader> loaders;
   private final List<MethodModel> methods;
   private final Declarations declarations;
   private final Set<String> signatures = new HashSet<>();
@@ -170,20 +195,40 @@ final class UnorderedFlow {
   private final List<Mark> stack = new ArrayList<>();
   private final Map<Integer, Mark> variables = new HashMap<>();
   private final Map<Integer, LocalVariableType> declared = new HashMap<>();
+  private final Map<Integer, LocalVariable> erased = new HashMap<>();
+
+  /** The declared types that are known, by place on the stack. Few are ever asked for. */
+  private final Map<Integer, Supplier<Signature>> types = new HashMap<>();
+
+  /** The declared types of all that the code asks for its text. */
+  private final Set<Signature> printed = new HashSet<>();
+
+  /** The types of what this method has stored in arrays so far. */
+  private final List<Supplier<Signature>> storedInArrays = new ArrayList<>();
+
+  private CodeElement previous;
+  private String unsteadyHash;
   private int highestSlot;
   private int deepestMark;
   private Mark exposed;
   private boolean changed;
 
-  UnorderedFlow(Class<?> machine, List<MethodModel> methods, Declarations declarations) {
+  UnorderedFlow(
+      Function<String, ClassLoader> loaders, List<MethodModel> methods, Declarations declarations) {
     this.declarations = declarations;
     this.methods = methods;
-    this.machine = machine;
+    this.loaders = loaders;
     methods.forEach(method -> signatures.add(signatureOf(method)));
   }
 
-  /** Which of the methods can see the order of what, or null. */
-  String search() {
+  /**
+   * Which of the methods can see the order of what, or null.
+   *
+   * @param given the fields and parameters that hold such a set at first, and whether it is nested
+   */
+  String search(Map<Object, Boolean> given) {
+    given.forEach(
+        (place, nested) -> mark(place, new Mark("a set or map that the check was given", nested)));
     // Labels belong to one reading of the code.
     List<List<CodeElement>> bodies =
         methods.stream().map(method -> method.code().orElseThrow().elementList()).toList();
@@ -194,6 +239,8 @@ final class UnorderedFlow {
         follow(method, bodies.get(at));
         if (exposed != null) {
           return nameOf(method) + " can see the order of " + exposed.origin;
+        } else if (unsteadyHash != null) {
+          return nameOf(method) + " calls " + unsteadyHash + ", which may differ between JVMs";
         }
       }
     } while (changed);
@@ -201,9 +248,10 @@ final class UnorderedFlow {
   }
 
   private void follow(MethodModel method, List<CodeElement> body) {
-    stack.clear();
-    variables.clear();
+    forget();
     declared.clear();
+    erased.clear();
+    storedInArrays.clear();
     for (int slot = 0; slot <= slotsOf(method.methodTypeSymbol()); slot++) {
       variables.put(slot, marks.get(new Parameter(signatureOf(method), slot)));
     }
@@ -215,14 +263,125 @@ final class UnorderedFlow {
         body.stream()
             .flatMap(each -> each instanceof LocalVariableType it ? Stream.of(it) : null)
             .collect(Collectors.groupingBy(LocalVariableType::startScope));
+    Map<Label, List<LocalVariable>> erasedScopes =
+        body.stream()
+            .flatMap(each -> each instanceof LocalVariable it ? Stream.of(it) : null)
+            .collect(Collectors.groupingBy(LocalVariable::startScope));
     for (CodeElement element : body) {
       if (element instanceof LabelTarget target) {
         declared.values().removeIf(it -> it.endScope().equals(target.label()));
         scopes.getOrDefault(target.label(), List.of()).forEach(it -> declared.put(it.slot(), it));
+        erased.values().removeIf(it -> it.endScope().equals(target.label()));
+        erasedScopes
+            .getOrDefault(target.label(), List.of())
+            .forEach(it -> erased.put(it.slot(), it));
       }
       handlers.forEach(this::carryVariablesTo);
+      Supplier<Signature> pushed = typePushedBy(element);
+      if (element instanceof ArrayStoreInstruction) {
+        storedInArrays.add(typeAt(0));
+      }
       step(method, element);
+      if (pushed != null && !stack.isEmpty()) {
+        types.put(stack.size() - 1, pushed);
+      }
+      previous = element instanceof Instruction ? element : previous;
     }
+  }
+
+  /** The declared type of the reference that this will leave on top of the stack, or null. */
+  private Supplier<Signature> typePushedBy(CodeElement element) {
+    return switch (element) {
+      case LoadInstruction it when declared.containsKey(it.slot()) ->
+          declared.get(it.slot())::signatureSymbol;
+      case LoadInstruction it when erased.containsKey(it.slot()) -> {
+        LocalVariable variable = erased.get(it.slot());
+        yield () -> Signature.of(variable.typeSymbol());
+      }
+      case ConstantInstruction.LoadConstantInstruction it
+          when it.constantEntry() instanceof StringEntry ->
+          () -> Signature.of(ConstantDescs.CD_String);
+      case TypeCheckInstruction it when it.opcode() == Opcode.CHECKCAST ->
+          () -> Signature.of(it.type().asSymbol());
+      case FieldInstruction it when it.opcode().name().startsWith("GET") ->
+          () ->
+              declarations
+                  .field(it.owner().asInternalName(), it.name().stringValue())
+                  .map(Declarations::typeOf)
+                  .orElseGet(() -> Signature.of(it.typeSymbol()));
+      case InvokeInstruction it when !it.typeSymbol().returnType().isPrimitive() -> {
+        Supplier<Signature> first =
+            slotsOf(it) == 0 ? () -> Declarations.ANYTHING : typeAt(slotsOf(it) - 1);
+        yield () -> resultOf(it, first);
+      }
+      default -> null;
+    };
+  }
+
+  private Signature resultOf(InvokeInstruction call, Supplier<Signature> firstGiven) {
+    String callee = call.owner().asInternalName() + "." + call.name() + call.type();
+    if (KEEPS_KEYS.matcher(callee).matches()) {
+      return firstGiven.get();
+    } else if (callee.matches("java/util/\\w+\\.values\\(\\).*")) {
+      return Declarations.collectionOf(Declarations.argumentOf(firstGiven.get(), 1));
+    } else if (callee.matches("java/util/(Set|Map)\\.of\\(L.*")) {
+      // This does for a sort: keys of other types could not be compared with the first.
+      return Declarations.collectionOf(firstGiven.get());
+    }
+    return declarations.resultOf(call);
+  }
+
+  private Supplier<Signature> typeAt(int fromTop) {
+    return types.getOrDefault(stack.size() - 1 - fromTop, () -> Declarations.ANYTHING);
+  }
+
+  /**
+   * Notes a call for a text or a hash code. A {@code hashCode} may ask its parts for theirs, since
+   * it is judged where it is called.
+   */
+  private void inspect(
+      MethodModel caller, String owner, String signature, Supplier<Signature> last) {
+    String callee = owner + "." + signature;
+    // What Machine itself prints is only the text of a failure.
+    if (PRINTS.matcher(signature).matches()
+        && !caller
+            .parent()
+            .orElseThrow()
+            .thisClass()
+            .name()
+            .equalsString("dev/piecewise/machine/Machine")
+        && (owner.startsWith("java/") || signature.startsWith("toString()"))) {
+      Signature type =
+          signature.contains("()") || signature.contains(ANY + ")")
+              ? last.get()
+              : Declarations.ANYTHING;
+      boolean byOwner = signature.contains("()") && type.equals(Declarations.ANYTHING);
+      changed |=
+          printed.addAll(partsOf(signature, byOwner ? Signature.ClassTypeSig.of(owner) : type));
+    }
+    if (signature.startsWith("identityHashCode(")
+        || (signature.contains("ash")
+            && HASH_CODE.matcher(callee).matches()
+            && !signatureOf(caller).equals("hashCode()I")
+            && !hashesAlike(owner, signature, last.get()))) {
+      unsteadyHash = callee.replaceAll("\\(.*", "").replaceAll(".*/", "");
+    }
+  }
+
+  private boolean hashesAlike(String owner, String signature, Signature last) {
+    return partsOf(signature, last).stream().allMatch(declarations::hashesAlike)
+        || (!owner.startsWith("[") && declarations.hashesAlike(Signature.ClassTypeSig.of(owner)));
+  }
+
+  /** The types of what a call takes last: of one value, or of the elements of an array. */
+  private List<Signature> partsOf(String signature, Signature last) {
+    if (!signature.contains("[")) {
+      return List.of(last);
+    } else if (previous instanceof ArrayStoreInstruction) {
+      return storedInArrays.stream().map(Supplier::get).toList();
+    }
+    return List.of(
+        last instanceof Signature.ArrayTypeSig array ? array.componentSignature() : last);
   }
 
   private void step(MethodModel method, CodeElement element) {
@@ -345,17 +504,24 @@ final class UnorderedFlow {
             mark(
                 holder == null
                     ? place
-                    : holder.getDeclaringClass().getName().replace('.', '/')
-                        + "."
-                        + holder.getName(),
+                    : Impurity.nameOf(holder.getDeclaringClass()) + "." + holder.getName(),
                 new Mark(holder == null ? origin : "a set or map in " + origin, nested)));
   }
 
   private void invoke(MethodModel caller, InvokeInstruction call) {
     MethodTypeDesc type = call.typeSymbol();
-    List<Mark> given = take(slotsOf(type) + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1));
-    Mark result =
-        call(caller, call.owner().asInternalName(), call.name() + "" + call.type(), given);
+    Supplier<Signature> last = typeAt(0);
+    List<Mark> given = take(slotsOf(call));
+    Mark any = given.stream().reduce(null, Mark::either);
+    String owner = call.owner().asInternalName();
+    String signature = call.name() + "" + call.type();
+    inspect(caller, owner, signature, last);
+    boolean sorts =
+        any != null
+            && !any.nested
+            && SORTS.matcher(owner + "." + signature).matches()
+            && declarations.neverTies(Declarations.argumentOf(last.get(), 0));
+    Mark result = sorts ? null : call(caller, owner, signature, given);
     if (!call.name().equalsString("<init>")) {
       push(TypeKind.from(type.returnType()), result);
     } else if (caller.parent().orElseThrow().superclass().equals(Optional.of(call.owner()))) {
@@ -378,20 +544,39 @@ final class UnorderedFlow {
     Mark result = null;
     if (linker.equals("LambdaMetafactory")) {
       var body = (DirectMethodHandleDesc) call.bootstrapArgs().get(1);
-      String owner = body.owner().descriptorString().replaceAll("^L|;$", "");
+      String owner = Declarations.nameOf(body.owner());
       String signature = body.methodName() + body.lookupDescriptor();
+      previous = null;
+      inspect(caller, owner, signature, () -> Declarations.ANYTHING);
       Mark returned = call(caller, owner, signature, given);
-      if (returned == null) {
-        result = signature.equals("toString()Ljava/lang/String;") ? BY_TEXT : null;
-      } else if (returned.hashed && face.packageName().equals("java.util.function")) {
+      if (returned != null && returned.hashed && face.packageName().equals("java.util.function")) {
         result = holding(returned);
       } else {
         expose(returned);
       }
+    } else if (linker.equals("ObjectMethods") && call.name().equalsString("toString")) {
+      exposeText(caller.parent().orElseThrow());
     } else if (!linker.equals("SwitchBootstraps")) {
+      if (linker.equals("StringConcatFactory")) {
+        changed |=
+            printed.addAll(call.typeSymbol().parameterList().stream().map(Signature::of).toList());
+      }
       given.forEach(this::expose);
     }
     push(TypeKind.from(face), result);
+  }
+
+  /** The compiler's {@code toString} prints a record's sets as they iterate. */
+  private void exposeText(ClassModel record) {
+    String name = record.thisClass().asInternalName();
+    for (FieldModel field : record.fields()) {
+      Mark held = marks.get(name + "." + field.fieldName());
+      if (held != null
+          && !field.flags().has(AccessFlag.STATIC)
+          && printed.stream().anyMatch(type -> declarations.mayShow(type, name, new HashSet<>()))) {
+        expose(seenAs(Declarations.typeOf(field), held));
+      }
+    }
   }
 
   private static Mark holding(Mark mark) {
@@ -408,9 +593,6 @@ final class UnorderedFlow {
     } else if (mayMake && HASHES.matcher(callee).matches() && (any == null || any.hashed)) {
       boolean nested = any != null && (any.nested || owner.endsWith("Collectors"));
       return new Mark("a hash set or map that " + nameOf(caller) + " makes", nested, true);
-    } else if (callee.startsWith("java/util/Comparator.comparing(")
-        && given.equals(List.of(BY_TEXT))) {
-      return BY_TEXT;
     } else if (any == null) {
       return marks.get(signature);
     } else if (!owner.startsWith("java/") && signatures.contains(signature)) {
@@ -438,10 +620,6 @@ final class UnorderedFlow {
       return null;
     } else if (!any.nested && rest == null && UPDATES.matcher(callee).matches()) {
       return null;
-    } else if (!any.nested
-        && callee.startsWith("java/util/stream/Stream.sorted(")
-        && BY_TEXT.equals(given.getLast())) {
-      return null;
     } else if (WRAPS.matcher(callee).matches()) {
       return holding(any);
     } else if (TAKES_OUT.matcher(callee).matches()) {
@@ -464,7 +642,7 @@ final class UnorderedFlow {
   }
 
   private static boolean keepsElements(String callee) {
-    return callee.matches(".*\\.(<init>|addAll|putAll|copyOf|sorted|startOn|reserve)\\(.*");
+    return callee.matches(".*\\.(<init>|addAll|putAll|copyOf|startOn|reserve)\\(.*");
   }
 
   private void jumpToAny(List<SwitchCase> cases, Label otherwise) {
@@ -505,6 +683,7 @@ final class UnorderedFlow {
 
   private void forget() {
     stack.clear();
+    types.clear();
     variables.clear();
   }
 
@@ -532,8 +711,13 @@ final class UnorderedFlow {
     var taken = new ArrayList<Mark>();
     while (taken.size() < slots) {
       taken.addFirst(stack.isEmpty() ? null : stack.removeLast());
+      types.remove(stack.size());
     }
     return taken;
+  }
+
+  private static int slotsOf(InvokeInstruction call) {
+    return slotsOf(call.typeSymbol()) + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1);
   }
 
   private static int slotsOf(MethodTypeDesc type) {
@@ -552,15 +736,15 @@ final class UnorderedFlow {
 
   private Object valueOf(FieldInstruction read) {
     try {
-      Class<?> owner =
-          Class.forName(
-              read.owner().asInternalName().replace('/', '.'), true, machine.getClassLoader());
+      String name = read.owner().asInternalName();
+      Class<?> owner = Class.forName(name.replace('/', '.'), true, loaders.apply(name));
       Field field =
           fieldsOf(owner)
               .filter(each -> read.name().equalsString(each.getName()))
               .findFirst()
-              .orElseThrow();
-      return field.trySetAccessible() ? field.get(null) : null;
+              .orElse(null);
+      // A library's loader may have put another class in the place of the one that was read.
+      return field != null && field.trySetAccessible() ? field.get(null) : null;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -2,6 +2,7 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Violation.Kind;
@@ -14,6 +15,7 @@ import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +42,9 @@ public final class Wiring {
   /** Every crash that the faults allow. */
   public final List<Input.CrashNode> crashes = new ArrayList<>();
 
+  /** The classes of the machines and monitors that have been made. */
+  private final Set<Class<?>> classes;
+
   private final Scope subject;
   private final AtomicInteger secondRunsLeft = new AtomicInteger(SECOND_RUNS_WHEN_EXPLAINING);
   private final Map<Ref<?>, Route> routes = new ConcurrentHashMap<>();
@@ -48,17 +53,27 @@ public final class Wiring {
 
   /** The check's own pieces. */
   public static Wiring of(Check check) {
-    return new Wiring(check, check.subject(), false);
+    return new Wiring(check, check.subject(), false, ConcurrentHashMap.newKeySet());
   }
 
   /** The check's model, in the place of the piece that should refine it. */
   public static Wiring ofModel(Check check) {
-    Piece model = check.model().orElseThrow();
-    check.subject().composition().requireSameOutside(model.composition());
-    return new Wiring(check, model, true);
+    return ofModel(check, ConcurrentHashMap.newKeySet());
   }
 
-  private Wiring(Check check, Piece piece, boolean explaining) {
+  /** The same, and its machines count as part of this one's {@link #program}. */
+  public Wiring model() {
+    return ofModel(check, classes);
+  }
+
+  private static Wiring ofModel(Check check, Set<Class<?>> classes) {
+    Piece model = check.model().orElseThrow();
+    check.subject().composition().requireSameOutside(model.composition());
+    return new Wiring(check, model, true, classes);
+  }
+
+  private Wiring(Check check, Piece piece, boolean explaining, Set<Class<?>> classes) {
+    this.classes = classes;
     this.check = check;
     this.explaining = explaining;
     composition = check.surrounding(piece).composition();
@@ -97,7 +112,32 @@ public final class Wiring {
 
   /** Throws {@link Found} if one of the check's predicates can see the JVM's order of a set. */
   public void vetPredicates() {
-    Stream.of(
+    predicates().forEach(each -> Impurity.requireNone(each.getClass(), "the check"));
+  }
+
+  /** The same for a machine or monitor. */
+  void vet(Class<?> type, String piece) {
+    Impurity.requireNone(type, piece);
+    classes.add(type);
+  }
+
+  /** The code that the check has been seen to consist of. */
+  public Program program() {
+    Stream<?> factories =
+        Stream.concat(Stream.of(composition), check.model().stream().map(Piece::composition))
+            .flatMap(each -> each.parts().stream())
+            .flatMap(part -> part.bindings().stream())
+            .map(Part.Binding::factory)
+            .map(it -> it instanceof Part.Sharing sharing ? sharing.maker() : it);
+    return Program.ofParts(
+        classes,
+        Stream.of(predicates(), factories, watches.stream().map(Composition.Watch::factory))
+            .flatMap(each -> each)
+            .toList());
+  }
+
+  private Stream<?> predicates() {
+    return Stream.of(
             check.invariants(),
             check.goals(),
             check.finishes(),
@@ -105,7 +145,7 @@ public final class Wiring {
             check.damageGuards(),
             check.readiness())
         .flatMap(List::stream)
-        .forEach(each -> Impurity.requireNone(each.predicate().getClass(), "the check"));
+        .map(Condition::predicate);
   }
 
   public String nameOf(int part) {

@@ -23,6 +23,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -230,16 +231,24 @@ public final class CheckCommand implements Callable<Integer> {
       awaited(arguments, PATIENCE_WITH_PLANS);
     }
     var memory = new Memory(verdicts, this::say);
+    if (time != null && all) {
+      memory.prepareFor(selected);
+    }
     List<Result> results = recallOrRun(selected, memory);
     var diagnoses = new Diagnoses(options(), memory);
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? null : timeLeft(), this::say);
     }
     Duration left =
-        time == null || calledOff || timeLeft().isNegative() ? Duration.ZERO : timeLeft();
-    Optional<List<Argument>> sound = awaited(arguments, left.plus(options().patience()));
+        time == null
+            ? options().patience()
+            : calledOff ? Collections.min(List.of(timeLeft(), options().patience())) : timeLeft();
+    Optional<List<Argument>> sound = awaited(arguments, left);
     if (sound.isEmpty()) {
-      say("\nThe plan was not verified in time. Look for a factory that never returns.");
+      say(
+          "\n"
+              + "The plan was not verified in time. Give it longer, or look for a factory that"
+              + " never returns.");
     }
     List<String> verified =
         sound.orElse(List.of()).stream().map(argument -> argument.describe(results)).toList();

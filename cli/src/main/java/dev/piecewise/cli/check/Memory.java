@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One command's use of remembered verdicts, and what its checks have reached, now or before. */
@@ -29,6 +30,7 @@ final class Memory {
   private final Consumer<String> say;
   private final String classesAtFirst = ClassPath.ofThisProcess().stamp();
   private final Map<Class<? extends Suite>, Fingerprints.Fingerprint> bySuite = new HashMap<>();
+  private final Set<Class<? extends Suite>> unknowable = new HashSet<>();
   private final Map<String, Changes> changes = new HashMap<>();
   private final Set<Reached.Item> reached = new HashSet<>();
 
@@ -40,21 +42,31 @@ final class Memory {
     this.say = say;
   }
 
-  private Fingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
+  private synchronized Fingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
     fingerprints = fingerprints == null ? Fingerprints.ofThisProcess() : fingerprints;
-    Fingerprints.Fingerprint found = fingerprints.of(suite);
-    if (found instanceof Fingerprints.Unknowable(String why)) {
-      say.accept("The verdicts of " + suite.getSimpleName() + " are never remembered: " + why);
+    return bySuite.computeIfAbsent(suite, fingerprints::of);
+  }
+
+  /** Empty if the verdicts of its suite cannot be remembered, which is said once. */
+  private Optional<Fingerprints.Hash> codeOf(Catalogue.Entry entry) {
+    Fingerprints.Fingerprint found = fingerprintOf(entry.suite());
+    if (found instanceof Fingerprints.Unknowable(String why) && unknowable.add(entry.suite())) {
+      say.accept(
+          "The verdicts of " + entry.suite().getSimpleName() + " are never remembered: " + why);
     }
-    return found;
+    return found instanceof Fingerprints.Hash code ? Optional.of(code) : Optional.empty();
+  }
+
+  /** Hashes their code on another thread, so that this is not left until the time is up. */
+  void prepareFor(List<Catalogue.Entry> entries) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> entries.forEach(entry -> fingerprintOf(entry.suite())));
   }
 
   Optional<Result> recall(Catalogue.Entry entry, Effort asked) {
-    if (!(bySuite.computeIfAbsent(entry.suite(), this::fingerprintOf)
-        instanceof Fingerprints.Hash code)) {
-      return Optional.empty();
-    }
-    Optional<Verdicts.Remembered> found = verdicts.recall(entry.check(), code, asked);
+    Optional<Verdicts.Remembered> found =
+        codeOf(entry).flatMap(code -> verdicts.recall(entry.check(), code, asked));
     found.ifPresent(it -> reached.addAll(it.reached()));
     return found.map(Verdicts.Remembered::result);
   }
@@ -70,9 +82,13 @@ final class Memory {
    * @param given empty if the checks were called off
    */
   void learn(List<Catalogue.Entry> entries, List<Result> results, Optional<Effort> given) {
-    for (Catalogue.Entry entry : entries) {
-      reached.addAll(reachedBy(entry));
-      bySuite.computeIfAbsent(entry.suite(), this::fingerprintOf);
+    entries.forEach(entry -> reached.addAll(reachedBy(entry)));
+    var codes = new TreeMap<Integer, Fingerprints.Hash>();
+    for (int index = 0; index < entries.size(); index++) {
+      if (Verdicts.isWorthLearning(results.get(index))
+          && codeOf(entries.get(index)).orElse(null) instanceof Fingerprints.Hash code) {
+        codes.put(index, code);
+      }
     }
     // Classes are loaded as they are needed, so a build during the run may have mixed two versions.
     ClassPath classes = ClassPath.ofThisProcess();
@@ -81,12 +97,9 @@ final class Memory {
       return;
     }
     try {
-      for (int index = 0; index < entries.size(); index++) {
-        Catalogue.Entry entry = entries.get(index);
-        if (bySuite.get(entry.suite()) instanceof Fingerprints.Hash code) {
-          noteChanges(results.get(index), code);
-          verdicts.learn(results.get(index), code, given, reachedBy(entry));
-        }
+      for (int index : codes.keySet()) {
+        noteChanges(results.get(index), codes.get(index));
+        verdicts.learn(results.get(index), codes.get(index), given, reachedBy(entries.get(index)));
       }
     } catch (IOException e) {
       say.accept("Some verdicts could not be remembered: " + e);
@@ -97,7 +110,7 @@ final class Memory {
     return ((Reached) entry.check().onlooker()).items();
   }
 
-  private void noteChanges(Result result, Fingerprints.Hash code) {
+  private synchronized void noteChanges(Result result, Fingerprints.Hash code) {
     // Telling what has changed calls the factories, so it would throw or hang as they did.
     if (result.violation().filter(it -> !it.promise().startsWith("the factory of ")).isPresent()) {
       verdicts
@@ -113,6 +126,9 @@ final class Memory {
   }
 
   void reportCoverage(List<Catalogue.Entry> selected, ArrayNode into) {
+    if (reached.isEmpty()) {
+      return;
+    }
     List<PieceCoverage> pieces =
         PieceCoverage.of(selected.stream().map(Catalogue.Entry::check).toList(), reached);
     if (!pieces.isEmpty()) {

@@ -1,12 +1,10 @@
 package dev.piecewise.examples.microraft;
 
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A group of nodes, and how it is used. */
-public record Setup(int voters, int learners, Set<Extra> extras, Set<Guard> guards) {
+public record Setup(int voters, int learners, List<Extra> extras, List<Guard> guards) {
   /** What only some checks do. */
   public enum Extra {
     /** One is taken every few entries. */
@@ -30,17 +28,16 @@ public record Setup(int voters, int learners, Set<Extra> extras, Set<Guard> guar
   }
 
   static Setup of(int voters, int learners) {
-    return new Setup(voters, learners, Set.of(), Set.of(Guard.values()));
+    return new Setup(voters, learners, List.of(), List.of(Guard.values()));
   }
 
   Setup with(Extra extra) {
-    Set<Extra> more = Stream.concat(extras.stream(), Stream.of(extra)).collect(Collectors.toSet());
+    List<Extra> more = Stream.concat(extras.stream(), Stream.of(extra)).toList();
     return new Setup(voters, learners, more, guards);
   }
 
   Setup without(Guard... dropped) {
-    Set<Guard> rest =
-        guards.stream().filter(it -> !List.of(dropped).contains(it)).collect(Collectors.toSet());
+    List<Guard> rest = guards.stream().filter(it -> !List.of(dropped).contains(it)).toList();
     return new Setup(voters, learners, extras, rest);
   }
 

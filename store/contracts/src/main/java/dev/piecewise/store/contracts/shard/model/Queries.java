@@ -9,13 +9,13 @@ import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.shard.Vote;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -33,7 +33,9 @@ final class Queries {
   private static final class Query {
     final Shard.Request request;
     final Ref<Shard.Reply> client;
-    final Set<Vote> answers = new HashSet<>();
+
+    /** In the order of their texts, and each once. */
+    final List<Vote> answers = new ArrayList<>();
 
     /** Null for a read. */
     final Survey survey;
@@ -52,7 +54,14 @@ final class Queries {
 
     void look(Function<Part, Optional<Vote>> certainVote) {
       if (served) {
-        certainVote.apply(((Shard.Read) request).part()).ifPresent(answers::add);
+        certainVote.apply(((Shard.Read) request).part()).ifPresent(this::allow);
+      }
+    }
+
+    private void allow(Vote answer) {
+      if (!answers.contains(answer)) {
+        int at = Collections.binarySearch(answers, answer, Comparator.comparing(Vote::toString));
+        answers.add(at < 0 ? -at - 1 : at, answer);
       }
     }
   }
@@ -113,19 +122,14 @@ final class Queries {
     }
   }
 
-  private void offerRead(Actions actions, Shard.Read read, Set<Vote> answers) {
+  private void offerRead(Actions actions, Shard.Read read, List<Vote> answers) {
     Attempt name = read.attempt();
     Function<Vote, Shard.Reply> voted = vote -> new Shard.Voted(name, read.part().slot(), vote);
     if (!answers.isEmpty()) {
-      actions.will(
-          "answer " + name, it -> answer(name, voted.apply(it.choose(inOrder(answers))), it));
+      actions.will("answer " + name, it -> answer(name, voted.apply(it.choose(answers)), it));
     }
     actions.mishap(
         "be too busy for " + name, it -> answer(name, voted.apply(Vote.Refused.BUSY), it));
-  }
-
-  private static List<Vote> inOrder(Set<Vote> answers) {
-    return answers.stream().sorted(Comparator.comparing(Vote::toString)).toList();
   }
 
   /** A survey covers the slots of whichever shard owned its slot when it was taken. */

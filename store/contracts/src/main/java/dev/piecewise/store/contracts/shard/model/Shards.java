@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The pieces that checks of shards, and of their coordinators, are put together from. */
@@ -26,6 +27,12 @@ public final class Shards {
     @Override
     public ShardModel get() {
       return new ShardModel(map, shard, cells, aging);
+    }
+
+    /** The compiler's would print the cells in the JVM's order. */
+    @Override
+    public String toString() {
+      return "Recipe" + List.of(map, shard, descendants, new TreeMap<>(cells), aging);
     }
   }
 

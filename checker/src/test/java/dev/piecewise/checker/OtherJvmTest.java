@@ -1,0 +1,293 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.between;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piecewise.checker.Fixtures.Greeter;
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.SetOrderTest.Looker;
+import dev.piecewise.checker.drive.Driver;
+import dev.piecewise.checker.drive.Host;
+import dev.piecewise.checker.drive.Library;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+/** The less direct ways in which code could do one thing in this JVM, and another in the next. */
+class OtherJvmTest {
+  private static final String ORDER = "can see the order of";
+
+  enum Name {
+    ANN,
+    BOB
+  }
+
+  record Names(Set<String> all) {}
+
+  record Badge(Name name) {}
+
+  record Ranked(String name, int rank) implements Comparable<Ranked> {
+    @Override
+    public int compareTo(Ranked other) {
+      return Integer.compare(rank, other.rank);
+    }
+  }
+
+  static final class TiesInATree extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new TreeSet<>(Set.of(new Ranked("ann", 1), new Ranked("bob", 1))).first();
+    }
+  }
+
+  static final class TiesInAStream extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Set<BigDecimal> all = Set.of(new BigDecimal("1.0"), new BigDecimal("1.00"));
+      seen = all.stream().sorted().toList();
+    }
+  }
+
+  static final class TiesAmongValues extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Map<String, Ranked> all = Map.of("a", new Ranked("ann", 1), "b", new Ranked("bob", 1));
+      seen = all.values().stream().sorted().toList();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aSortThatMayHaveTiesIsRefused() {
+    return refused(List.of(TiesInATree::new, TiesInAStream::new, TiesAmongValues::new), ORDER);
+  }
+
+  static final class OfAnEnum extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Name.ANN.hashCode() % 2;
+    }
+  }
+
+  static final class OfARecord extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var badge = new Badge(Name.ANN);
+      seen = badge.hashCode() % 2;
+    }
+  }
+
+  static final class OfAList extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      List<Name> all = List.of(Name.ANN);
+      seen = all.hashCode() % 2;
+    }
+  }
+
+  static final class OfSeveral extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Objects.hash(Name.ANN, "ann") % 2;
+    }
+  }
+
+  static final class ByReference extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Stream.of(Name.ANN).map(Name::hashCode).toList();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aHashCodeThatRestsOnIdentityIsRefused() {
+    return refused(
+        List.of(OfAnEnum::new, OfARecord::new, OfAList::new, OfSeveral::new, ByReference::new),
+        "may differ between JVMs");
+  }
+
+  record Label(String text, int number) {}
+
+  static final class Harmless extends Looker {
+    final Map<Name, Integer> ranks = Map.of(Name.ANN, 1, Name.BOB, 2);
+
+    @Override
+    public void receive(Object message, Context context) {
+      var label = new Label("ann", 1);
+      List<Integer> numbers = List.of(1, 2);
+      seen =
+          label.hashCode()
+              + numbers.hashCode()
+              + Objects.hash(label, "ann", 1)
+              + Long.hashCode(1)
+              + new TreeSet<>(Set.of("ann", "bob")).first()
+              + new TreeMap<>(Map.of("ann", label, "bob", label)).firstKey()
+              + ranks.keySet().stream().sorted().toList()
+              + ranks.values().stream().sorted().toList();
+    }
+  }
+
+  @Test
+  void hashCodesThatAreAlikeAndSortsWithoutTiesPass() {
+    assertThat(looking(Harmless::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class Printer extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = ("" + new Names(Set.of("ann", "bob"))).length();
+    }
+  }
+
+  record Printing() implements Suite {
+    @Override
+    public List<Check> checks() {
+      return List.of(looking(Printer::new));
+    }
+  }
+
+  @Test
+  void theTextOfARecordThatHoldsASetIsRefused() {
+    Check check = new Printing().checks().getFirst();
+    assertRefused(check, OPTIONS.suite(Printing.class), "Names.toString " + ORDER);
+    assertRefused(check, OPTIONS, "Names.toString " + ORDER);
+  }
+
+  record Envelope(List<Names> contents) {}
+
+  static final class Formatter extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var envelope = new Envelope(List.of(new Names(Set.of("ann", "bob"))));
+      seen = "%s %s".formatted(envelope, 1).length();
+    }
+  }
+
+  static final class PrintsAnother extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var badge = new Badge(Name.ANN);
+      seen = List.of(new Names(Set.of("ann", "bob")), "the badge " + badge);
+    }
+  }
+
+  @Test
+  void soIsThatOfWhatHoldsTheRecordButNoOther() {
+    assertRefused(looking(Formatter::new), OPTIONS, "Names.toString " + ORDER);
+    assertThat(looking(PrintsAnother::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static Object pick() {
+    return Set.of(1, 2).iterator().next();
+  }
+
+  static final class Reflector extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      try {
+        seen = OtherJvmTest.class.getDeclaredMethod("pick").invoke(null);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  @Test
+  void reflectionIsRefused() {
+    assertRefused(looking(Reflector::new), OPTIONS, "Reflector.receive calls Method.invoke");
+  }
+
+  @Test
+  void thePartsOfACheckWithoutItsSuiteAreReadTogether() {
+    assertRefused(
+        new SuiteOrderTest.FromAMachineToAPredicate().checks().getFirst(), OPTIONS, ORDER);
+    assertRefused(new SuiteOrderTest.FromAMessageToAMonitor().checks().getFirst(), OPTIONS, ORDER);
+  }
+
+  @Test
+  void soAreTheSetsThatTheyWereGiven() {
+    long zero = Long.parseLong("0");
+    Set<Integer> all = Set.of(1, 2);
+    assertRefused(
+        looking(Idle::new).invariant("the first is positive", _ -> zero < all.iterator().next()),
+        OPTIONS,
+        ORDER + " a set or map that the check was given");
+  }
+
+  /** An interface of a library, which its user implements. */
+  interface Peer {}
+
+  record NumberedPeer(int number) implements Peer {}
+
+  enum NamedPeer implements Peer {
+    ANN,
+    BOB
+  }
+
+  static class Peers implements Driver {
+    final Set<Peer> peers = new HashSet<>();
+
+    @Override
+    public Node start(Host host) {
+      peers.addAll(List.of(new NumberedPeer(1), new NumberedPeer(2)));
+      Peer first = peers.iterator().next();
+      return (_, _) -> peers.remove(first);
+    }
+  }
+
+  static final class NamedPeers extends Peers {
+    NamedPeers() {
+      peers.addAll(List.of(NamedPeer.ANN, NamedPeer.BOB));
+    }
+  }
+
+  static final class Chooser implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, pick());
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void aDrivenLibraryIsReadHoweverItsDriverIsMade() {
+    assertRefused(driving(Chooser::new), OPTIONS, "pick " + ORDER);
+    assertRefused(driving(NamedPeers::new), OPTIONS, "Peers.start " + ORDER);
+    assertThat(driving(Peers::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  private static Check driving(Supplier<Driver> driver) {
+    return Check.named("library").drives(new Library("toy", 1, _ -> driver.get()));
+  }
+
+  private static Check looking(Supplier<Machine<Object>> machine) {
+    return between(() -> new Greeter("look"), machine);
+  }
+
+  private static void assertRefused(Check check, Options options, String why) {
+    assertThatThrownBy(() -> check.run(options))
+        .isInstanceOf(CompositionError.class)
+        .hasMessageContaining(why);
+  }
+
+  private static Stream<DynamicTest> refused(List<Supplier<Machine<Object>>> machines, String why) {
+    return DynamicTest.stream(
+        machines.stream(),
+        machine -> machine.get().getClass().getSimpleName(),
+        machine ->
+            assertThat(Fixtures.violationOf(looking(machine), OPTIONS).promise()).contains(why));
+  }
+}
