@@ -65,11 +65,40 @@ One finding stops all the checks of a suite. To read a suite takes up to 1.7 s o
 A second test added a `KeySetView`, and a set that is held as a `Serializable`, and both are refused now.
 The first also found that `check --time` overran by the time that the suites took to read. That now counts, though the searches are always left half of the time.
 
-**Left.** `known-issues/run B28` shows the first of these.
+## Texts, ties, hash codes and unread code
 
-- A record's own `toString` prints a set in the JVM's order. The fix left to try is the refusal above, once `Shards.Recipe` has a `toString` of its own.
-- A handler may branch on an enum's `hashCode` itself. Only `System.identityHashCode` is refused.
-- A sort in the natural order or by `toString` keeps the JVM's order among unequal elements that tie.
-- The scan does not read a check that drives a library, nor code that is reached by reflection. It believes declared types, which an unchecked cast can belie.
-- A check that is run without `Options.suite` has its machines, monitors, predicates and factories read one by one. A set that passes from one to another, or comes from the code that built the check, goes unseen.
-- `HashMap` orders keys with equal hash codes by identity once more than eight keys share a bucket, unless they are comparable. No type shows that.
+**Cause.** The scan knew where a set went, but not the type of anything else, so it had to trust every sort, text and hash code. And it read only what a suite of machines names.
+
+**Fix.** It now keeps the declared type of each value on the stack.
+
+- The compiler's `toString` of a record that holds such a set is refused, if the code prints a value whose type may hold that record. `Shards.Recipe` has a `toString` of its own.
+- A natural sort clears a set only if the keys are declared as a type whose order has no ties: strings, boxed numbers, `Bytes`, enums and a few more. A sort by `toString` is no longer trusted. `Queries` keeps its answers in a list, in the order that it used to sort them into.
+- Outside a `hashCode` method, `hashCode`, `Objects.hash` and their kin are refused unless the type hashes alike in every JVM.
+- Reflection, method handles, service loaders and deserialization are refused in a check of machines.
+- A check without its suite is read as one `Program` before it passes or reports a violation: the classes of the machines and monitors that the search made, its predicates and factories, and the sets that those have captured.
+- A driven library is read from the class that its driver turns out to have, through that class's loader. There an interface hashes alike if all the implementations that the code constructs do. Without that rule MicroRaft had 13 findings, for its maps by `RaftEndpoint`. `Setup` now holds lists.
+
+**Tests.** `OtherJvmTest` has fifteen. All failed before, but for the one whose machine must not be refused. The old script's checks are refused.
+
+**Cost.** More harmless code is refused: a natural sort of such a set whose keys have a `compareTo` of their own or no declared type, any sort of one by text, a hash code that is cached or worked out in a helper, and a record with such a set wherever the code prints an `Object`.
+A check without its suite takes up to about a second longer, once for each set of parts, and `Options.time` does not cover that. A diagnosis does not pay it. Reading the ten suites takes 3.2 s, as it did. No check, example or tutorial of the project is refused.
+
+**What failed.**
+
+- To work out every type at once made the reading take 5.5 s. A type is now worked out only when it is asked for.
+- To refuse a record's text wherever the code prints anything refused every check that sends a set in a record, since `Machine.remind` prints what it does not handle.
+
+**Why the JVM is not pinned instead.** This was weighed and not built. `Set.of` takes its order from a salt that the JDK draws at its start, and enums take their hash codes from the JVM. With both fixed, a verdict would repeat, but a pass would still be false.
+Of two machines that expect different elements first, one would pass every time, and fail on a node whose JVM drew otherwise. To pin the nodes too would tie every verdict to one build of the JDK, and no library can do it to the JVM of its user's tests.
+
+## What is left
+
+`known-issues/run B28` shows the first two.
+
+- **Colliding keys.** Once more than eight keys share a bucket, `HashMap` orders those with equal hash codes by identity, unless they are comparable. Whether keys collide depends on their values, which no scan of types can know.
+  The sure rule is to iterate only hash sets of strings, numbers and `Bytes`. It was tried, and refused `OneOutcome`, `ShedClients`, `Clearances` and `Commits`, in which the order does not matter, and it would refuse MicroRaft, which we cannot change.
+  A set in a field or message is still tried in two orders, and fresh keys differ between the two runs of a handler. So a false pass is likely only with keys that are constants.
+- **Reflection in a driven library.** Its target is a value, which the scan cannot know. To refuse it refuses the MicroRaft example, which loads each release by reflection and so calls the one method in which they differ.
+- **The code that builds a check which has no suite.** If it turns a set into a list, each JVM is given another check, and checks that one faithfully. The checker gets only the finished objects, which do not tell where their order came from.
+  The same goes for a predicate that the JDK has wrapped, as with `Predicate.not`, since the wrapper cannot be opened. To refuse every check without a suite would close this, and would take away `check.run()`. `./piecewise check` and `CheckTests.of` always give the suite.
+- **Unchecked casts.** The scan believes declared types. A cast between generic types leaves nothing in the bytecode, so it cannot be refused. The compiler warns of each.

@@ -465,3 +465,12 @@ It judged by reading, and planted no bugs.
 
 The same kind of review found the changes for B180 as strict, and also that B126's script now has a heap of 512 MiB, on which it shows. It no longer covers the standard heap.
 Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+# The other routes of B28
+
+These have had no review.
+
+| Test | Change |
+|---|---|
+| `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
+| `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 20 s where it had 10 |

@@ -1,16 +1,42 @@
-"""Each machine expects one name first in the text of a record, which prints its set in an order that differs from one JVM to the next. So each fails in some JVM, and none may pass."""
+"""Each check takes the first element of a set, which differs from one JVM to the next, and comes in two forms that expect different ones. So each fails in some JVM, and none may pass.
+
+One set has sixteen constant keys with one hash code. A driver reaches the other by reflection.
+"""
 from probe import *
 
-suite("""
-  record Names(Set<String> all) {}
-  record Printer(String first) implements Machine<Object> {
-    public void receive(Object m, Context c) { Require.that(("" + new Names(Set.of("ann", "bob"))).contains("[" + first), "it is first"); }
+COLLIDING = """
+  record Key(String text) {}
+  static final List<Key> KEYS = java.util.stream.IntStream.range(16, 32)
+      .mapToObj(bits -> new Key(Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))).toList();
+  record Collider(int parity) implements Machine<Object> {
+    public void receive(Object m, Context c) {
+      Set<Key> all = new HashSet<>(KEYS);
+      Require.that(KEYS.indexOf(all.iterator().next()) % 2 == parity, "it is first");
+    }
   }
-  public List<Check> checks() {
-    return List.of(check("printed-ann", () -> new Printer("ann"), 1), check("printed-bob", () -> new Printer("bob"), 1));
+  static Check expecting(int n) { return check("colliding-" + n, () -> new Collider(n), 1); }
+"""
+
+REFLECTED = """
+  public static final class Hidden { public static int first() { return Set.of(0, 1).iterator().next(); } }
+  record Reflector(int expected) implements dev.piecewise.checker.drive.Driver {
+    public Node start(dev.piecewise.checker.drive.Host host) {
+      try {
+        Require.that(Hidden.class.getMethod("first").invoke(null).equals(expected), "it is first");
+      } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+      return (_, _) -> {};
+    }
   }
-""")
-ran, found = check("probe", "--all")
-if not found and "can see the order of" not in ran.out + ran.err:
-    cannot_tell("no report")
-conclude([name + " passes" for name in found if passed(found[name])], 2)
+  static Check expecting(int n) {
+    return Check.named("probe.reflected-" + n).drives(new dev.piecewise.checker.drive.Library("toy", 1, _ -> new Reflector(n)));
+  }
+"""
+
+shown = []
+for body in COLLIDING, REFLECTED:
+    suite(body + "public List<Check> checks() { return List.of(expecting(0), expecting(1)); }")
+    ran, found = check("probe", "--all")
+    if not found and "is not deterministic" not in ran.out + ran.err:
+        cannot_tell("no report")
+    shown += [name + " passes" for name in found if passed(found[name])]
+conclude(shown, 4)

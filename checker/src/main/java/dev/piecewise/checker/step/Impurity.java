@@ -21,6 +21,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.net.URL;
+import java.net.URLClassLoader;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -376,11 +377,28 @@ final class Impurity {
     return Stream.iterate(loader, Objects::nonNull, ClassLoader::getParent).count();
   }
 
+  /** A library's loader may define a class itself, and yet offer its parent's file first. */
+  private URL fileOf(String owner) {
+    ClassLoader loader = loaderOf(owner);
+    if (program.driven()) {
+      try {
+        if (Class.forName(owner.replace('/', '.'), false, loader).getClassLoader()
+                instanceof URLClassLoader definer
+            && definer.findResource(owner + ".class") != null) {
+          return definer.findResource(owner + ".class");
+        }
+      } catch (ClassNotFoundException | LinkageError _) {
+        return null; // It cannot run either.
+      }
+    }
+    return loader.getResource(owner + ".class");
+  }
+
   private Optional<ClassModel> read(String owner) {
     if (owner.startsWith("java/") || owner.startsWith("org/slf4j/")) {
       return Optional.empty();
     }
-    URL file = loaderOf(owner).getResource(owner + ".class");
+    URL file = fileOf(owner);
     if (file == null || file.getProtocol().equals("jrt") || file.toString().startsWith(CHECKER)) {
       return Optional.empty();
     }

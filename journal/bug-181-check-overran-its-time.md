@@ -1,0 +1,21 @@
+# B181: `check --time` overran by many seconds
+
+**How it showed.** An independent test of the checker saw `check --all --time 2s` take about 9 s. On three cores it took 7 s, and 15 s with a busy loop on each. No check had made a run by then.
+
+**Cause.** Four things did not look at the clock.
+
+- The suites were read to the end for [B28](bug-28-set-order.md), which took most of it. The searches were then given half of the time on top.
+- After the search, the code of every suite was hashed, even if there was no verdict to remember.
+- The plan's verification was awaited for up to 10 s beyond the time.
+- The report of what was reached called every factory, even if nothing had run.
+
+**Fix.** A `Program` is read on a thread of its own, and is awaited only until the time is up. A check whose code has not been read by then is `inconclusive`, and says why. The plan is awaited only until then too.
+Under `--all` the code is hashed beside the reading, and is awaited only for a verdict that changes what is remembered. If nothing was reached, there is no report of it.
+
+**Test.** `AgendaTest.theTimeEndsEvenWhileASuiteIsBeingRead` holds the reading up, and demands a result meanwhile. The other three have no test, since only a clock shows them. TIMES
+
+**Cost.** A time that is shorter than twice the reading leaves the searches less than it did, and one that is shorter than the reading leaves them none. A plan that is not verified in time is `inconclusive` without the 10 s of grace.
+
+**What is outside the time.** The start of the JVM, the step that each thread is in, shortening a trace, and the report. Listing the checks and looking up remembered verdicts count, but are not cut short, so no time can be shorter than they are.
+
+**What failed.** At first each check began as soon as its own suite was read. Those searches slowed the reading of the rest, so all suites are read first, as before.
