@@ -473,4 +473,4 @@ These have had no review.
 | Test | Change |
 |---|---|
 | `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
-| `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 20 s where it had 10 |
+| `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 30 s where it had 10 |

@@ -85,9 +85,9 @@ final class Memory {
     entries.forEach(entry -> reached.addAll(reachedBy(entry)));
     var codes = new TreeMap<Integer, Fingerprints.Hash>();
     for (int index = 0; index < entries.size(); index++) {
-      if (Verdicts.isWorthLearning(results.get(index))
-          && codeOf(entries.get(index)).orElse(null) instanceof Fingerprints.Hash code) {
-        codes.put(index, code);
+      int at = index;
+      if (Verdicts.isWorthLearning(results.get(at))) {
+        codeOf(entries.get(at)).ifPresent(code -> codes.put(at, code));
       }
     }
     // Classes are loaded as they are needed, so a build during the run may have mixed two versions.
