@@ -511,3 +511,11 @@ Two changes have had no review. The watch that `RestoreTest` holds across `recov
 
 The two scripts of known issues are gone, and `LogBudgetTest` and `BookmarkTest` take their place. No existing test changed. Of their helpers, `SimulatedStore` can now repeat a split's order and call it off,
 and `SteadyTable` tells a later reign that it is torn, as the real table does.
+# The other routes of B28
+
+These have had no review.
+
+| Test | Change |
+|---|---|
+| `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
+| `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 30 s where it had 10 |
