@@ -25,7 +25,7 @@ import java.util.zip.CRC32C;
  */
 public record Ownership(Path folder, String owner) {
   private static final List<String> FILES = List.of("owner", "owner.copy");
-  private static final String FORMAT_NAME = "format 6";
+  private static final String FORMAT_NAME = "format 7";
   private static final String FORMAT = FORMAT_NAME + ", ";
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
   private static final int MOST_BYTES = 8 << 10;

@@ -136,7 +136,7 @@ class NodeTest {
     Files.writeString(
         folder.resolve("node0/owner"),
         "[bc282c56] format 2, node 0 of cluster cluster [bc282c56]\n");
-    assertRefused(stage.settings(0), "is in format 2, and this version reads only format 6");
+    assertRefused(stage.settings(0), "is in format 2, and this version reads only format 7");
     Files.writeString(folder.resolve("node0/owner"), "nonsense");
     Files.delete(folder.resolve("node0/owner.copy"));
     assertRefused(stage.settings(0), "no readable file named owner");
