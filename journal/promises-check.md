@@ -380,3 +380,48 @@ There was no time for the scripts of B135, B73, B48, B70 and B126. They are stil
 **Not exercised:** P56, P66 to P69, and P71 to P77. P70 was tried only by the script of B28. P12 is shown to mean synced, but not strictly synced twice, and the control with syncs that do nothing was not repeated.
 For most promises from P41 on, only some parts were tried. The nine new faults were each run once, and not on a commit that has their bugs, so it is not known how often they would draw them out. None of the 32 added faults met overload or wrong clocks.
 Nothing was aimed at B149, B150, B163, B169, B170, B172 to B177, or B179.
+
+## The frozen list, after the fix to B180
+
+An independent test held 10792341 to the same 77 promises, with the same clients and an unchanged judge. Each node was its own process, on six cores of a busy machine, with two runs at a time.
+**The recorded runs, of 2.7 million requests, found no new bug. All eleven known issues still break promises, and P65 is unmet.**
+
+It ran 19 of the 32 faults that the last two sections added, and added eleven:
+
+- **Four have a member miss a move** (B180). It is cut off, paused or restarted, while two nodes go back in place and the newcomer is down. The newcomer is a founder, or has joined since the snapshots.
+- **Five are an operator's.** A backup is copied over newer files (B169), two loads meet in one folder (B170), a replacement takes a dead node's address (B177), and one node of a pair is replaced (B176).
+  The fifth has scans with long patterns, `locate` in two locales, and a join through a node that allows `FLUSHALL` (B172, B173, B175).
+- **One counts keys** through every node across a `recover` in mid-split (B174), and **one restarts a majority 66 times** and then interrupts a refill (B179).
+
+Every run was at 10792341 unless it says otherwise, and every run that takes a seed had 15015.
+
+| Run | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|
+| Default acts | 898,580 | 147,526 | Held, with 54 promises exercised |
+| All twelve faults of disks, in two runs | 443,881 | 54,272 | Held |
+| Ten power cuts of all nodes | 8,557 transfers | 7,121 | Held |
+| New: the four missed moves | 198,328 | 18,026 | Held |
+| Three of those at 2f45ff08, before the fix | 411,047 | | Two broke P1, P3, P34 and P36, as they should. The one with a paused member held, so it shows little |
+| New: the operator's five | 86,518 | 13,088 | Three held. **The loads and the pair could not tell**, by mistakes of the check |
+| Those two again, and the loads a third time | 38,977 | 5,515 | The pair held. The loads could not tell, and held once the check was corrected |
+| New: the 66 restarts | 14,557 | 2,188 | Held |
+| New: the counts. Also the watches, and the shard that is down | 73,648 | 8,508 | Held |
+| Four faults of moves | 290,140 | 35,301 | Held |
+| `recover` plain and in a split, the snapshots, and the splits | 106,811 | 12,321 | Held |
+| Both slow syncs, both restores, the suspended `recover`, and 256 shards | 460,553 | 15,485 | Held |
+| Four topologies, the hung disk, and every log | 79,582 | 11,105 | **P25 was reported**, because the machine's clock moved. All else held |
+| The three scripts that broke the first fixes of B164 and B180 | | | Passed |
+| Single trials of P51, P57, P59 and P65 | | | **P65 was unmet.** The others held |
+| All eleven cases of `known-issues/run` | | | **All showed their bugs** |
+
+**The mistakes of the check.** It looked for a load's rows in the wrong folder, and drained a node of a pair, which is refused. The judge takes the wall clock to keep step with its timer, but in one run it jumped by 11 s and by 13 s, and gained 5 ms a second.
+So 137 replies of `-EXPIRED` looked early. That run was not repeated. Timed by the clients' own wall clock, which their deadlines record, none of its 215 was early.
+
+**Broken promises**, each by a known issue:
+
+- **P1, P3, P7 and P8** by B19 and B26, **P3 and P7** by B135, and **P2 and P10** by B23, in which a client saw half of a transfer.
+- **P21 and P23** by B7, **P34** by B16 and B73, **P38** by B70, **P40** by B48, **P49** by B126, and **P70** by B28.
+- **P65 is unmet**, as before.
+
+**Not exercised:** P56, P66 to P69, and P71 to P77. P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried.
+The other seven new faults were not tried on a commit that has their bugs, and the counts are not known to have met the moment of B174. Of B176, only the report of `status` was tried. None of the added faults met overload or wrong clocks on purpose.
