@@ -177,9 +177,16 @@ public final class Node implements AutoCloseable {
 
   /** Stops a machine, if it runs, once it has handled what this thread sent it. */
   public void stop(Ref<?> machine) {
+    stop(machine, () -> {});
+  }
+
+  /** The same, and then does some short work. That is left undone if the node ends first. */
+  public void stop(Ref<?> machine, Runnable then) {
     Cell cell = directory.find(machine);
-    if (cell != null) {
-      cell.lane.post(new Input.Chore(cell::stopFromOutside));
+    if (cell == null) {
+      then.run();
+    } else {
+      cell.lane.post(List.of(new Input.Chore(cell::stopFromOutside), new Input.Chore(then)), 0);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -144,6 +145,16 @@ final class Bodies {
     return rows.isEmpty()
         || (outbox.heldBytes() < memoryBytes
             && rows.stream().noneMatch(row -> workspace.cellIn(row).isOutline()));
+  }
+
+  /**
+   * Whether the node has room to log a vote with its results. A value is loaded once for all who
+   * read it, but each of their votes makes copies of it on its way to the disk.
+   */
+  boolean allowLogging(Ticket ticket, Vote vote, Context context) {
+    return largeRowsOf(ticket).isEmpty()
+        || !vote.showsValues()
+        || context.tryToReserve(Participant.MEMORY, vote.resultBytes());
   }
 
   /** The rows with large values that a task examines. */

@@ -225,7 +225,13 @@ final class Voting {
       answerRead(ticket, vote);
       return;
     }
-    if (ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues()) {
+    boolean abridges =
+        ticket.spansShards() && vote.resultBytes() > loggedResultBytes && vote.showsValues();
+    if (!abridges && !bodies.allowLogging(ticket, vote, context)) {
+      refuse(ticket, Vote.Refused.BUSY, context);
+      return;
+    }
+    if (abridges) {
       context.mark("abridged a vote");
       ticket.unabridged = vote;
       log(ticket.attempt, new Stored.Abridged(ticket.slots));

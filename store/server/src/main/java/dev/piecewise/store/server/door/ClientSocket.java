@@ -47,6 +47,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Memory is reported in steps of this size, so ordinary traffic takes no shared lock. */
   static final long MEMORY_STEP_BYTES = 16 << 10;
 
+  /** So much is parsed for a client that holds next to nothing, whatever the others hold. */
+  private static final int SMALL_INPUT_BYTES = 1 << 10;
+
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
 
@@ -106,7 +109,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private long unsentBytes;
   private long reportedBytes;
 
-  private boolean watchingForStall;
+  /** Null while no replies are waiting for the client. */
+  private Future<?> stallCheck;
+
   private boolean tookReplies;
 
   /** For how long replies have waited, and the client has taken none. */
@@ -129,17 +134,24 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    if (lacksMemoryFor(in.readableBytes())) {
+      restFor(CONGESTION_POLL_NANOS);
+    }
     if (unparsed.isEmpty() && mayParse()) {
       parse(in, InputAge.ofLatestRead(channel));
     } else if (!saidGoodbye) {
       unparsed.add(in, InputAge.ofLatestRead(channel));
-      reportMemory();
     }
+    reportMemory();
     channel.config().setAutoRead(wantsInput());
   }
 
   private boolean mayParse() {
     return !saidGoodbye && !resting && !backlog.isFull();
+  }
+
+  private boolean lacksMemoryFor(long inputBytes) {
+    return shared.clients().isOverdrawn() && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
   }
 
   private boolean wantsInput() {
@@ -152,15 +164,22 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void watchForStall() {
-    if (!watchingForStall && unsentBytes > 0 && channel.isActive()) {
-      watchingForStall = true;
+    if (stallCheck == null && unsentBytes > 0 && channel.isActive()) {
       tookReplies = false;
-      var _ = channel.eventLoop().schedule(this::noteStall, 1, TimeUnit.SECONDS);
+      stallCheck = channel.eventLoop().schedule(this::noteStall, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** A timer would keep all the client's requests in memory. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (stallCheck != null) {
+      stallCheck.cancel(false);
     }
   }
 
   private void noteStall() {
-    watchingForStall = false;
+    stallCheck = null;
     stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
     if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
       LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
@@ -177,9 +196,14 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         restFor(0);
         return;
       }
+      if (lacksMemoryFor(unparsed.heldBytes())) {
+        restFor(CONGESTION_POLL_NANOS);
+        return;
+      }
       Unparsed.Chunk chunk = unparsed.take();
       bytes += chunk.bytes().readableBytes();
       parse(chunk.bytes(), chunk.since());
+      reportMemory();
     }
   }
 

@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
  * thousands at their limits would still fill the heap. Making them wait would not do, since half a
  * request frees nothing until it is whole. So one is closed: the one that has held most for
  * longest, which is one that has stalled, and not one that is just sending something large.
+ *
+ * <p>What a closed client held is free only once its thread has caught up. It counts until then, or
+ * a busy node would take in new requests faster than it got rid of the old.
  */
 final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
@@ -22,6 +25,12 @@ final class Clients {
   private final long budgetBytes;
   private final Map<Channel, Holding> holdings = new HashMap<>();
   private long heldBytes;
+
+  /** The memory of the clients that are closed or about to be, and have not been released. */
+  private final Map<Channel, Long> leaving = new HashMap<>();
+
+  private long leavingBytes;
+  private volatile boolean overdrawn;
   private long admitted;
   private long evicted;
 
@@ -50,14 +59,36 @@ final class Clients {
 
   synchronized void remove(Channel client) {
     Holding held = holdings.remove(client);
-    heldBytes -= held == null ? 0 : held.bytes();
+    if (held != null) {
+      heldBytes -= held.bytes();
+      leaving.put(client, held.bytes());
+      leavingBytes += held.bytes();
+    }
+  }
+
+  /** Nothing is left of the requests and replies of a client that was removed. */
+  synchronized void release(Channel client) {
+    Long held = leaving.remove(client);
+    leavingBytes -= held == null ? 0 : held;
+    overdrawn = heldBytes + leavingBytes > budgetBytes;
+  }
+
+  /** Whether the budget is exceeded. That ends by itself, as closed clients are released. */
+  boolean isOverdrawn() {
+    return overdrawn;
   }
 
   synchronized void nowHolds(Channel client, long bytes) {
     Holding before = holdings.get(client);
-    if (before == null) {
-      return;
+    if (before != null) {
+      replace(client, before, bytes);
+    } else if (leaving.containsKey(client) && leaving.get(client) < bytes) {
+      leavingBytes += bytes - leaving.put(client, bytes);
     }
+    overdrawn = heldBytes + leavingBytes > budgetBytes;
+  }
+
+  private void replace(Channel client, Holding before, long bytes) {
     long nowNanos = System.nanoTime();
     boolean afresh = before.bytes() == 0 || bytes < before.bytes();
     holdings.put(client, new Holding(bytes, afresh ? nowNanos : before.sinceNanos()));

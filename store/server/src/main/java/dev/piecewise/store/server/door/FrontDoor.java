@@ -125,7 +125,7 @@ public final class FrontDoor implements AutoCloseable {
             _ -> {
               clients.remove(client);
               node.stop(connection);
-              node.stop(socket);
+              node.stop(socket, () -> clients.release(client));
             });
     String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
     var session = new Session(id, address, clients);
