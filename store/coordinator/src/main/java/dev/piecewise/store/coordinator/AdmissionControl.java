@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Decides which requests begin, which wait and which are refused. No shard has heard of a request
@@ -151,6 +153,15 @@ final class AdmissionControl {
     OpenRequest open = nextFrom(reads, context);
     open = open != null ? open : nextFrom(sweeps, context);
     return open != null ? open : nextFrom(cluster, context);
+  }
+
+  /** Or those who are still there would wait behind work that is done for nobody. */
+  void refuseWaiting(Ref<?> departed, Context context) {
+    if (waitingByClient.containsKey(departed)) {
+      Consumer<OpenRequest> refuse = refusing("refused: client has gone", context);
+      Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf))
+          .forEach(queue -> queue.removeAllOf(departed, refuse));
+    }
   }
 
   /** A transaction turned out to have been sent before. */
@@ -371,14 +382,15 @@ final class AdmissionControl {
 
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
-        waitingWeight,
-        waitingByClient.size(),
-        clientsResend(),
-        shed,
-        open -> {
-          stopWaiting(open);
-          refuse(open, why, context);
-        });
+        waitingWeight, waitingByClient.size(), clientsResend(), shed, refusing(why, context));
+  }
+
+  /** For the requests that a queue hands over. */
+  private Consumer<OpenRequest> refusing(String why, Context context) {
+    return open -> {
+      stopWaiting(open);
+      refuse(open, why, context);
+    };
   }
 
   private void refuse(OpenRequest open, String why, Context context) {

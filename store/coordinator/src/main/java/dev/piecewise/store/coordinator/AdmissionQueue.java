@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -89,6 +90,16 @@ final class AdmissionQueue {
     }
     servedAtTick = ticks;
     return open;
+  }
+
+  /** Hands over all the requests of a client. */
+  void removeAllOf(Ref<?> client, Consumer<OpenRequest> refuse) {
+    for (boolean patient : List.of(false, true)) {
+      Deque<OpenRequest> waiting = byFlow.remove(new Flow(client, patient));
+      if (waiting != null) {
+        waiting.forEach(refuse);
+      }
+    }
   }
 
   /**

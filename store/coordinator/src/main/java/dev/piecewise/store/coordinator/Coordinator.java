@@ -15,7 +15,7 @@ import java.util.SortedMap;
 public final class Coordinator implements Machine<Object> {
   /** All that it serves, with the main one first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER);
+      List.of(Store.COORDINATOR, Shard.CLIENT, Store.MAP_READER, Store.DEPARTURES);
 
   private enum Reminder {
     TICK
@@ -75,6 +75,7 @@ public final class Coordinator implements Machine<Object> {
   public void receive(Object message, Context context) {
     switch (message) {
       case Store.Request request -> offer(request, context);
+      case Store.Departure(var client) -> admission.refuseWaiting(client, context);
       case Shard.Reply reply -> hear(reply, context);
       case ShardMap map -> adopt(withKnownNodes(map), context);
       default -> throw new UnexpectedInput("a coordinator does not take " + message);

@@ -3,6 +3,7 @@ package dev.piecewise.store.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Result;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -10,6 +11,7 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +67,25 @@ class SharedMemoryTest {
     }
     assertThat(answers()).hasSize(8 - 6).containsOnly(new Answer.TryAgain());
     allEndAndHoldNothing(8);
+  }
+
+  @Test
+  void theWaitingRequestsOfAClientThatHasGoneAreRefusedAndNoOthers() {
+    Rig rig = rigs.getFirst();
+    Ref<Store.Reply> gone = Store.CLIENT.at(9, "gone");
+    var write = new Command.Run(List.of(new Op.Add(ON_FIRST, 1)));
+    var read = new Command.Run(List.of(new Op.Get(ON_FIRST)));
+    for (int tag = 1; tag <= 200; tag++) {
+      rig.tell(new Store.Request(gone, tag, tag <= 100 ? write : read, tag % 2 == 0));
+    }
+    rig.ask(write);
+    int begun = rig.coordinator.openRequests();
+
+    rig.tell(new Store.Departure(gone));
+    assertThat(rig.answers).hasSize(200 - begun).containsOnly(new Answer.TryAgain());
+    assertThat(rig.replies).noneMatch(reply -> reply.tag() == 0);
+    assertThat(rig.coordinator.openRequests()).isEqualTo(begun).isPositive();
+    allEndAndHoldNothing(201);
   }
 
   private void allEndAndHoldNothing(int count) {

@@ -46,6 +46,7 @@ final class Simulation {
 
   /** How much of it they hold. */
   long heldBytes;
+  long mostHeldBytes;
 
   /** The pairs of nodes between which every message is lost. */
   final Set<Set<Integer>> cutLinks = new HashSet<>();
@@ -156,6 +157,7 @@ final class Simulation {
     public void nowHolds(String pool, long bytes) {
       heldBytes += bytes - ownBytes;
       ownBytes = bytes;
+      mostHeldBytes = Math.max(mostHeldBytes, heldBytes);
     }
 
     @Override

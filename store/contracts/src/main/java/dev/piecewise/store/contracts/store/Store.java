@@ -18,6 +18,9 @@ public final class Store {
    */
   public static final Interface<ShardMap> MAP_READER = Interface.of("map reader", ShardMap.class);
 
+  /** Where a coordinator learns of the clients that have gone. */
+  public static final Interface<Departure> DEPARTURES = Interface.of("departures", Departure.class);
+
   private Store() {}
 
   /**
@@ -33,4 +36,7 @@ public final class Store {
   }
 
   public record Reply(long tag, Answer answer) {}
+
+  /** The client reads no more replies. Its open requests may still take effect. */
+  public record Departure(Ref<Reply> client) {}
 }

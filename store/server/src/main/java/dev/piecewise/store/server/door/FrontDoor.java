@@ -119,17 +119,19 @@ public final class FrontDoor implements AutoCloseable {
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD), client),
             Line.CONNECTION,
             Store.CLIENT);
+    Ref<Store.Reply> asker = connection.as(Store.CLIENT);
+    Runnable announce =
+        () -> node.send(coordinator.as(Store.DEPARTURES), new Store.Departure(asker));
     client
         .closeFuture()
         .addListener(
             _ -> {
               clients.remove(client);
-              node.stop(connection);
+              node.stop(connection, announce);
               node.stop(socket, () -> clients.release(client));
             });
     String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
     var session = new Session(id, address, clients);
-    Ref<Store.Reply> asker = connection.as(Store.CLIENT);
     IntSupplier mostUnanswered =
         () ->
             node.inspectNow(coordinator, Coordinator.class)

@@ -31,7 +31,7 @@ class ClientSocketTest {
   private static final int CLIENT_MEMORY = 4 << 20;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final Clients clients = new Clients(1, CLIENT_MEMORY);
+  private final Clients clients = new Clients(2, CLIENT_MEMORY);
   private int unanswered;
   private Call lastCall;
 
@@ -118,6 +118,26 @@ class ClientSocketTest {
     answerAll();
     var transaction = (RunOnce) ((Call.Concurrent) lastCall).command();
     assertThat(transaction.staleAtMillis()).isLessThan(uptime.get());
+  }
+
+  @Test
+  void onlySmallRequestsAreParsedWhileAClosedClientStillHoldsTheMemory() {
+    var hoarder = new EmbeddedChannel();
+    clients.admit(hoarder);
+    clients.nowHolds(hoarder, 2 * CLIENT_MEMORY);
+    assertThat(hoarder.isOpen()).isFalse();
+
+    receive("PING\n");
+    assertThat(answerAll()).isOne();
+    receive("PING\n".repeat(1_000));
+    passSeconds(1);
+    assertThat(unanswered).isZero();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    clients.release(hoarder);
+    passSeconds(1);
+    assertThat(unanswered).isEqualTo(1_000);
+    assertThat(channel.config().isAutoRead()).isTrue();
   }
 
   private void passSeconds(int count) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real node and front door, before a store in memory that refuses the key "away" and never
@@ -38,6 +39,9 @@ final class Doorstep implements AutoCloseable {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final Ref<Store.Request> COORDINATOR = Store.COORDINATOR.at(0);
   private static final Duration LONGEST_WAIT = Duration.ofHours(1);
+
+  /** How many clients the store has been told are gone. */
+  final AtomicInteger departures = new AtomicInteger();
 
   private final Node node;
   private final FrontDoor door;
@@ -52,7 +56,7 @@ final class Doorstep implements AutoCloseable {
         Node.open(
             new NodeSettings("test", 0, folder, Map.of(0, ANY_PORT)).eventLoops(threads),
             Codec.of(List.of(), List.of()),
-            List.of(Binding.of(_ -> new InMemory(), Store.COORDINATOR)));
+            List.of(Binding.of(_ -> new InMemory(), Store.COORDINATOR, Store.DEPARTURES)));
     node.start(List.of(COORDINATOR));
     door =
         new FrontDoor(
@@ -147,11 +151,15 @@ final class Doorstep implements AutoCloseable {
         });
   }
 
-  private static final class InMemory implements Machine<Store.Request> {
+  private final class InMemory implements Machine<Object> {
     private final SerialStore store = new SerialStore(Map.of());
 
     @Override
-    public void receive(Store.Request request, Context context) {
+    public void receive(Object message, Context context) {
+      if (!(message instanceof Store.Request request)) {
+        departures.incrementAndGet();
+        return;
+      }
       if (request.command() instanceof Command.RunOnce once) {
         long leftMillis = once.staleAtMillis() - context.elapsedMillis();
         boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;

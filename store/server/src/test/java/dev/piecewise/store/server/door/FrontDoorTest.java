@@ -231,6 +231,15 @@ class FrontDoorTest {
   }
 
   @Test
+  void theStoreIsToldOfAClientThatHasGoneButNotOfOneThatHasFinishedSending() throws Exception {
+    client.send("GET stuck\r\n").socket().shutdownOutput();
+    doorstep.connect().send("QUIT\r\n").socket().close();
+    await(() -> doorstep.departures.get() > 0);
+    assertThat(doorstep.connect().send("INCR b\r\n").lines(1)).containsExactly(":1");
+    assertThat(doorstep.departures).hasValue(1);
+  }
+
+  @Test
   void oneClientTooManyIsToldSoUntilAnotherLeaves() throws Exception {
     Client last = client;
     for (int count = 1; count < MAX_CLIENTS; count++) {
