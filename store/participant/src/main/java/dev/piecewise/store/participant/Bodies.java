@@ -28,6 +28,9 @@ final class Bodies {
   /** A fetch takes on tasks until they examine this share of the shard's memory. */
   private static final int FETCHES_IN_MEMORY = 64;
 
+  /** Or this part of its even share of the node's, so that all shards can vote at once. */
+  private static final int FETCHES_IN_SHARE = 8;
+
   /** A ticket may queue here for so many times as long as it may for its keys. */
   private static final int PATIENCE_FACTOR = 4;
 
@@ -100,7 +103,11 @@ final class Bodies {
     // What is left belongs to attempts that may be in doubt, so nobody waits for it to go. Without
     // room, tickets go on without their bodies, and are refused.
     boolean hasRoom = workspace.heldBytes() < memoryBytes;
-    for (long bytes = 0; !queue.isEmpty() && bytes < memoryBytes / FETCHES_IN_MEMORY; ) {
+    long mostBytes =
+        Math.min(
+            memoryBytes / FETCHES_IN_MEMORY,
+            context.evenShareOf(Participant.MEMORY) / FETCHES_IN_SHARE);
+    for (long bytes = 0; !queue.isEmpty() && bytes < mostBytes; ) {
       Task task = queue.removeFirst();
       fetching.add(task);
       if (task instanceof Ticket ticket && !isWanted.test(ticket)) {

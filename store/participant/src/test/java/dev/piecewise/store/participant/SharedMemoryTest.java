@@ -42,20 +42,16 @@ class SharedMemoryTest {
   /** A value is loaded once, but every vote on a read across shards logs it again. */
   @Test
   void leadersLogNoMoreOfWhatTheyReadThanTheNodeHasRoomFor() {
-    store.simulation.poolBytes = 8 << 20;
-    List<Part> reads = onEachShard(1, Op.Get::new);
-    var value = Bytes.wrap(new byte[16_000]);
-    reads.forEach(part -> store.run(new Op.Set(part.ops().getFirst().key(), value)));
-
-    var votes = new ArrayList<Vote>();
-    for (int reader = 0; reader < 200; reader++) {
-      store.transact(reads, votes::addAll);
-    }
-    store.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(votesOnManyWideReads()).contains(Vote.Refused.BUSY);
     assertThat(store.simulation.mostHeldBytes).isLessThan(12 << 20);
-    assertThat(votes).contains(Vote.Refused.BUSY);
     assertThat(store.simulation.heldBytes).isZero();
-    assertThat(votesOn(reads)).hasSize(SHARDS).allMatch(Vote::showsValues);
+    assertThat(votesOn(onEachShard(1, Op.Get::new))).hasSize(SHARDS).allMatch(Vote::showsValues);
+  }
+
+  @Test
+  void andLeadersThatKeepToTheirSharesServeThemAll() {
+    store.simulation.evenShareBytes = (8 << 20) / SHARDS;
+    assertThat(votesOnManyWideReads()).hasSize(200 * SHARDS).allMatch(Vote::showsValues);
   }
 
   @Test
@@ -81,6 +77,19 @@ class SharedMemoryTest {
     }
     store.simulation.runFor(Duration.ofMillis(20));
     assertThat(store.simulation.heldBytes).isZero();
+  }
+
+  private List<Vote> votesOnManyWideReads() {
+    store.simulation.poolBytes = 8 << 20;
+    List<Part> reads = onEachShard(1, Op.Get::new);
+    var value = Bytes.wrap(new byte[16_000]);
+    reads.forEach(part -> store.run(new Op.Set(part.ops().getFirst().key(), value)));
+    var votes = new ArrayList<Vote>();
+    for (int reader = 0; reader < 200; reader++) {
+      store.transact(reads, votes::addAll);
+    }
+    store.simulation.runFor(Duration.ofSeconds(3));
+    return votes;
   }
 
   private List<Vote> votesOn(List<Part> parts) {

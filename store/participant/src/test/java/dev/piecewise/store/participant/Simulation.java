@@ -47,6 +47,7 @@ final class Simulation {
   /** How much of it they hold. */
   long heldBytes;
   long mostHeldBytes;
+  long evenShareBytes = Long.MAX_VALUE;
 
   /** The pairs of nodes between which every message is lost. */
   final Set<Set<Integer>> cutLinks = new HashSet<>();
@@ -151,6 +152,11 @@ final class Simulation {
     @Override
     public boolean tryToReserve(String pool, long bytes) {
       return heldBytes + bytes <= poolBytes;
+    }
+
+    @Override
+    public long evenShareOf(String pool) {
+      return evenShareBytes;
     }
 
     @Override

@@ -15,6 +15,9 @@ import java.util.List;
  */
 public record Batch(List<Disk.Change> changes, int sizeBytes, long stamp, List<Citation> cited)
     implements Log.Sized, Log.Stamped, Log.Citing {
+  /** In the heap or in the log. A small change may cite hundreds of shards. */
+  private static final int CITATION_BYTES = 64;
+
   public Batch(List<Disk.Change> changes, int sizeBytes, long stamp) {
     this(changes, sizeBytes, stamp, List.of());
   }
@@ -24,7 +27,8 @@ public record Batch(List<Disk.Change> changes, int sizeBytes, long stamp, List<C
   }
 
   static Batch packed(List<Disk.Change> changes, long stamp, List<Citation> cited, Disk disk) {
-    return new Batch(disk.pack(changes), sizeOf(changes), stamp, cited);
+    return new Batch(
+        disk.pack(changes), sizeOf(changes) + cited.size() * CITATION_BYTES, stamp, cited);
   }
 
   private static int sizeOf(List<Disk.Change> changes) {

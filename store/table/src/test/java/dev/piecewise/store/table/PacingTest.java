@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +148,18 @@ class PacingTest {
     var mebibyte = new Disk.Put(Bytes.of("a"), new Large(1 << 20));
     assertThat(replica.apply(mebibyte)).noneMatch(Log.Saved.class::isInstance);
     assertThat(replica.apply(mebibyte)).contains(new Log.Saved(2));
+  }
+
+  @Test
+  void whatACommandCitesCountsTowardsItsSize() {
+    var replica = new DrivenReplica(0, TableSettings.production());
+    List<Citation> cited =
+        IntStream.range(1, 256).mapToObj(shard -> new Citation(shard, 1, 1, 1, 1)).toList();
+    replica.receive(new Log.Lead(1));
+    replica.receive(new Table.Cite(1, cited));
+    var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))));
+    var proposed = (Log.Propose) replica.receive(write).getFirst();
+    assertThat(((Batch) proposed.command()).sizeBytes()).isGreaterThan(255 * 4 * Long.BYTES);
   }
 
   @Test
