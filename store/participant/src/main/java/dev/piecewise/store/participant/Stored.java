@@ -72,7 +72,7 @@ public sealed interface Stored extends Table.Sized {
   record Cast(Vote vote, List<Integer> slots) implements Stored {
     @Override
     public int approximateBytes() {
-      return OVERHEAD_BYTES + vote.resultBytes();
+      return overheadWith(slots) + vote.resultBytes();
     }
   }
 
@@ -80,6 +80,11 @@ public sealed interface Stored extends Table.Sized {
   record Abridged(List<Integer> slots) implements Stored {
     /** As much of the vote as it takes to decide. */
     public static final Vote VOTE = new Vote.Yes(List.of());
+
+    @Override
+    public int approximateBytes() {
+      return overheadWith(slots);
+    }
   }
 
   /**
@@ -92,7 +97,7 @@ public sealed interface Stored extends Table.Sized {
       implements Stored {
     @Override
     public int approximateBytes() {
-      return bytesOf(part);
+      return bytesOf(part) - OVERHEAD_BYTES + overheadWith(slots);
     }
   }
 
@@ -222,5 +227,10 @@ public sealed interface Stored extends Table.Sized {
       bytes += OVERHEAD_BYTES + op.bytes();
     }
     return bytes;
+  }
+
+  /** The usual guess covers a few slots, but an attempt may have hundreds of parts. */
+  private static int overheadWith(List<Integer> slots) {
+    return Math.max(OVERHEAD_BYTES, Integer.BYTES * slots.size());
   }
 }

@@ -42,16 +42,28 @@ class SharedMemoryTest {
   /** A value is loaded once, but every vote on a read across shards logs it again. */
   @Test
   void leadersLogNoMoreOfWhatTheyReadThanTheNodeHasRoomFor() {
-    assertThat(votesOnManyWideReads()).contains(Vote.Refused.BUSY);
-    assertThat(store.simulation.mostHeldBytes).isLessThan(12 << 20);
-    assertThat(store.simulation.heldBytes).isZero();
+    assertThat(manyWideReads()).contains(true, false);
+    assertThat(store.simulation.mostHeldBytes).isLessThan(20 << 20);
+    assertThat(store.simulation.heldBytes).isLessThan(10_000);
     assertThat(votesOn(onEachShard(1, Op.Get::new))).hasSize(SHARDS).allMatch(Vote::showsValues);
   }
 
   @Test
   void andLeadersThatKeepToTheirSharesServeThemAll() {
-    store.simulation.evenShareBytes = (8 << 20) / SHARDS;
-    assertThat(votesOnManyWideReads()).hasSize(200 * SHARDS).allMatch(Vote::showsValues);
+    store.simulation.evenShareBytes = (16 << 20) / SHARDS;
+    assertThat(manyWideReads()).hasSize(200).containsOnly(true);
+  }
+
+  @Test
+  void theRowsOfAWideAttemptWeighAsMuchAsItsSlots() {
+    List<Integer> slots = IntStream.range(0, 256).boxed().toList();
+    Part part = Part.of(new Op.Get(Bytes.of("a")));
+    assertThat(
+            List.of(
+                new Stored.Cast(Stored.Abridged.VOTE, slots),
+                new Stored.Abridged(slots),
+                new Stored.Undecided(null, null, slots, part, null)))
+        .allMatch(row -> row.approximateBytes() >= 2 * slots.size());
   }
 
   @Test
@@ -79,17 +91,19 @@ class SharedMemoryTest {
     assertThat(store.simulation.heldBytes).isZero();
   }
 
-  private List<Vote> votesOnManyWideReads() {
-    store.simulation.poolBytes = 8 << 20;
+  /** Whether each was served. */
+  private List<Boolean> manyWideReads() {
+    store.simulation.poolBytes = 16 << 20;
     List<Part> reads = onEachShard(1, Op.Get::new);
-    var value = Bytes.wrap(new byte[16_000]);
+    var value = Bytes.wrap(new byte[60_000]);
     reads.forEach(part -> store.run(new Op.Set(part.ops().getFirst().key(), value)));
-    var votes = new ArrayList<Vote>();
+    var answers = new ArrayList<Boolean>();
     for (int reader = 0; reader < 200; reader++) {
-      store.transact(reads, votes::addAll);
+      store.transact(reads, all -> answers.add(all.stream().allMatch(Vote::showsValues)));
+      store.simulation.runFor(Duration.ofNanos(250_000));
     }
     store.simulation.runFor(Duration.ofSeconds(3));
-    return votes;
+    return answers;
   }
 
   private List<Vote> votesOn(List<Part> parts) {

@@ -46,6 +46,7 @@ final class Simulation {
 
   /** How much of it they hold. */
   long heldBytes;
+
   long mostHeldBytes;
   long evenShareBytes = Long.MAX_VALUE;
 
