@@ -138,7 +138,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B178 | [With slow syncs no election ever ended](bug-178-slow-syncs-stop-elections.md) | Fixed |
 | B179 | [After more than 64 restarts, a quiet shard could not refill a replica](bug-179-forgotten-origins.md) | Fixed |
 | B180 | [A member that had missed a move made a quorum with old disks](bug-180-a-member-that-missed-a-move.md) | Fixed |
-| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |
+| B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Fixed |
+| B182 | [After wide writes, a node ran out of heap when it restarted](bug-182-citations-are-not-counted.md) | Fixed |
 | B127 | [Large reads stalled a node with one thread long after their clients had gone](bug-127-large-reads-on-one-thread.md) | Fixed |
 | B103 | [A trace could not name the second of two equal messages that behave differently](bug-103-equal-messages-in-a-trace.md) | Fixed |
 | B150 | [On a busy machine, a real failure was not confirmed and a model was suspected](bug-150-confirmed-by-the-clock.md) | Fixed |

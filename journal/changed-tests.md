@@ -465,3 +465,8 @@ It judged by reading, and planted no bugs.
 
 The same kind of review found the changes for B180 as strict, and also that B126's script now has a heap of 512 MiB, on which it shows. It no longer covers the standard heap.
 Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+## B126, with a small heap
+
+No assertion changed. `ClientSocketTest` has room for a second client, `Doorstep`'s store counts the departures that it is told of, and the participant's `Simulation` notes the most that was held and can give leaders a share.
+The case of B126 left `known-issues/`, since it passes.
