@@ -37,7 +37,8 @@ A shard now asks about one wide attempt at a time, and about the next once that 
    shard's even share of the pool, so that work waits its turn instead of being refused.
 3. The front door tells the coordinator of each closed connection, and the coordinator refuses what that client has in its queues. No shard has heard of those requests. Requests that have begun go on as before.
 
-**Result.** RESULT
+**Result.** Before, the node ran out of heap on three cores, and on one core answered nothing within the 20 s that the case allows. Now the `SET` was answered after 3 s on three cores, and after 3 to 15 s in six runs on one core.
+No node ran out of heap, and in the last four runs at most 302 MiB were left after a full collection.
 
 **Cost.** We ran 10, 50 and 200 clients that each asked for one such `MGET` at a time, for 12 s on three cores of a shared machine, once each. With the standard heap, 1,592, 2,374 and 1,970 reads were served before, and 1,221, 1,829 and 1,947 after.
 With 512 MiB, 1,131, 1,688 and 831 were served before, and 1,185, 1,302 and 952 after. So wide reads of large values may be a quarter slower. While a node is closing clients for memory, all but small requests wait for that.
