@@ -519,3 +519,8 @@ These have had no review.
 |---|---|
 | `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
 | `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 30 s where it had 10 |
+
+## B126, with a small heap
+
+No assertion changed. `ClientSocketTest` has room for a second client, `Doorstep`'s store counts the departures that it is told of, and the participant's `Simulation` notes the most that was held and can give leaders a share.
+The case of B126 left `known-issues/`, since it passes.

@@ -39,6 +39,33 @@ class SharedMemoryTest {
     assertThat(store.simulation.heldBytes).isZero();
   }
 
+  /** A value is loaded once, but every vote on a read across shards logs it again. */
+  @Test
+  void leadersLogNoMoreOfWhatTheyReadThanTheNodeHasRoomFor() {
+    assertThat(manyWideReads()).contains(true, false);
+    assertThat(store.simulation.mostHeldBytes).isLessThan(20 << 20);
+    assertThat(store.simulation.heldBytes).isLessThan(10_000);
+    assertThat(votesOn(onEachShard(1, Op.Get::new))).hasSize(SHARDS).allMatch(Vote::showsValues);
+  }
+
+  @Test
+  void andLeadersThatKeepToTheirSharesServeThemAll() {
+    store.simulation.evenShareBytes = (16 << 20) / SHARDS;
+    assertThat(manyWideReads()).hasSize(200).containsOnly(true);
+  }
+
+  @Test
+  void theRowsOfAWideAttemptWeighAsMuchAsItsSlots() {
+    List<Integer> slots = IntStream.range(0, 256).boxed().toList();
+    Part part = Part.of(new Op.Get(Bytes.of("a")));
+    assertThat(
+            List.of(
+                new Stored.Cast(Stored.Abridged.VOTE, slots),
+                new Stored.Abridged(slots),
+                new Stored.Undecided(null, null, slots, part, null)))
+        .allMatch(row -> row.approximateBytes() >= 2 * slots.size());
+  }
+
   @Test
   void aFullNodeTurnsLargeWritesAwayButNotSmallOnes() {
     store.simulation.poolBytes = 1 << 19;
@@ -62,6 +89,21 @@ class SharedMemoryTest {
     }
     store.simulation.runFor(Duration.ofMillis(20));
     assertThat(store.simulation.heldBytes).isZero();
+  }
+
+  /** Whether each was served. */
+  private List<Boolean> manyWideReads() {
+    store.simulation.poolBytes = 16 << 20;
+    List<Part> reads = onEachShard(1, Op.Get::new);
+    var value = Bytes.wrap(new byte[60_000]);
+    reads.forEach(part -> store.run(new Op.Set(part.ops().getFirst().key(), value)));
+    var answers = new ArrayList<Boolean>();
+    for (int reader = 0; reader < 200; reader++) {
+      store.transact(reads, all -> answers.add(all.stream().allMatch(Vote::showsValues)));
+      store.simulation.runFor(Duration.ofNanos(250_000));
+    }
+    store.simulation.runFor(Duration.ofSeconds(3));
+    return answers;
   }
 
   private List<Vote> votesOn(List<Part> parts) {

@@ -103,7 +103,10 @@ final class SimulatedStore implements Machine<Object> {
   }
 
   void callSplitOff() {
-    context().send(splitter, new Resharding.CallOff(order.epoch(), order.director()));
+    context()
+        .send(
+            splitter,
+            new Resharding.CallOff(order.epoch(), order.child().shard(), order.director()));
   }
 
   void callOff(int parent, long epoch, int child) {
