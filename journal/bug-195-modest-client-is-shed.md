@@ -11,3 +11,7 @@ On so slow a machine twenty wide writes take a second even in their fair turns. 
 `LostCoordinatorTest` is as it first was. Under the same twelve loops it passed six runs of six, and its twenty writes took 1.1 to 3.2 s.
 
 **Cost.** Under overload such a client waits for its turns, where it used to be refused early. It is still refused if its queue stands still for 4 s, or if the queues are full. The overload benchmark was not run again.
+
+**Review.** An independent review overloaded one node of three with slow syncs: up to 60 connections, ids sent twice, values of 300 KB, and 7 s without a majority. No sum was wrong, every call had its reply, and the node stayed within 1.6 GB.
+Beside four connections with 1,500 calls open, ten with 20 were refused 13 times, and 1,162 times with `few` set to 0. The four were shed both times. Where all wrote the same few keys, modest connections were still refused often; the review did not find out why.
+Only calls in the coordinator's queues count as waiting. Four connections with 1,500 calls open and an `ECHO` after each were not shed, and waited up to 98 s. The likely cause is that each had one call there at a time; that run was not repeated without the fix.

@@ -10,3 +10,7 @@ on a later stamp within the period. The stamp from which a shard that has been s
 **Test.** Three cases of `StoredStampsRecordingTest` fail without the fix. The fourth demands that any other stamp is still refused. On real processes, two writes 1.2 s apart, a stop, and a start with `--record` gave the same failure, and that recording passes with the fix.
 
 **Cost.** None. The store is unchanged.
+
+**Review.** An independent review found no false alarm on real processes. Six recordings began on tables in use, after kills, stops and splits. One of them began with thinned votes, and went through a second outage with more thinning, a paused coordinator and a restart.
+Recordings from the founding through such outages passed too. Two planted bugs were caught in recordings that began late: a wrong stored seal, and thinning that deletes votes which an absent shard needs.
+In that last run one lineage was inconclusive, since its recording began with an attempt in doubt across a split.

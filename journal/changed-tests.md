@@ -469,7 +469,7 @@ Two changes were reviewed only [later](#the-two-changes-that-had-no-review). The
 
 # Made strict again
 
-These replace what is said above about the same tests. Their author wrote none of the changes that they undo. Nobody else has checked them.
+These replace what is said above about the same tests. Their author wrote none of the changes that they undo. Another review has [checked them](#a-review-of-what-was-made-strict-again).
 
 | Test | Now | Evidence |
 |---|---|---|
@@ -505,3 +505,19 @@ The 27 older ones name the same check, violation and blame as before, and where 
 | `copy-of-a-salvage-clears-an-old-log`, `followers-forget-what-the-leader-has-not-synced` | They are new. In the first a replica is cleared after its client has taken a copy. In the second a follower deletes an entry that its crashed leader lacks |
 | `sole-member-counts-an-old-support`, `former-replicas-elect-a-leader`, `live-node-is-declared-lost`, `credits-withhold-each-other`, `deposed-leader-commits-its-decline`, `forgotten-attempt-is-never-decided`, `repeated-split-copies-attempts-without-rows` | New runs with unchanged patches. Their last steps fit their bugs; the rest was not read step by step |
 | `old-disks-take-a-shard-back` | A new run, whose patch takes out two rules. As judged above, the trace alone no longer guards the floor, and `store.former-replicas.moved-back` does |
+
+# A review of what was made strict again
+
+An independent review read each change against faa236d, and ran `ChangeTest`, `WideAttemptTest` and the two tests of recordings. It planted bugs only [for `conform`](bug-196-stored-seals-in-a-recording.md).
+
+| Change | Judgement |
+|---|---|
+| `LostCoordinatorTest` | As strict: it is the same file |
+| `Change.move`, `ChangeTest` | As strict. The dice are drawn in the same order, and nothing is passed over. A move differs only if a status that may be out of date lists a removed node. A node that is merely down is still a target |
+| `mayThin` | As strict for every stamp that is not thinned, and stricter than before for votes from before the recording. The exception above remains. Its bound is one for a whole lineage, so a child that thins gives its parent the same leave |
+| `NoJoins` | As strict in the checks: it is on every check that counts keys, and also judges counts that the coordinator ignores. On real processes the difference named above remains |
+| `WideAttemptTest` | It is newer than faa236d. It demands "one at a time" again with whole links, at every first question, and an exact count. It rightly no longer demands an idle wait |
+| `DrivenGroup`, `HostTest`, `SimulatedStore` | Only additions. `DrivenGroup` answers the new `Resuming` as a host would, with no objection unless a test names a citing group |
+| `Director`, `AnyDirector` | They fill in the new field of `CallOff`. Only a split was ever called off, so they offer the same steps |
+
+The other test files that changed with B23 and B183 to B185 lost no line.
