@@ -540,3 +540,9 @@ An independent review read each change against faa236d, and ran `ChangeTest`, `W
 | `Director`, `AnyDirector` | They fill in the new field of `CallOff`. Only a split was ever called off, so they offer the same steps |
 
 The other test files that changed with B23 and B183 to B185 lost no line.
+
+## A shard that goes back now waits (B23)
+
+`ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` put one shard's disks back while the other ran, and expected it to serve. That was [B23](bug-23-copies-of-running-nodes.md) itself.
+It now demands that the shard waits, and gives the one order that an interrupted `recover` would have given. All its earlier assertions follow unchanged.
+The patch `split-ordered-before-the-child-runs` removes the same condition as before, in its new place.

@@ -8,8 +8,12 @@ import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -40,9 +44,14 @@ class ShardReconciliationTest {
       cluster.awaitErasures();
       cluster.awaitHealthy();
       backUpUndecidedVotes(cluster);
+      try (var client = cluster.connect(0)) {
+        // Shard 0 now surely cites a write that the backup lacks.
+        insist(client, "MSET", "a", "1", "b", "1");
+      }
       long collections = votesForgotten(cluster);
       cluster.await("shard 0 forgets the votes", _ -> votesForgotten(cluster) > collections);
       restore(cluster, UPPER_NODES);
+      forceUpperShard(cluster);
       cluster.await("both votes are orphaned", status -> status.orphaned() == 2);
       assertThat(cluster.run("status").out()).contains("Run recover");
 
@@ -159,6 +168,31 @@ class ShardReconciliationTest {
     for (int node : nodes) {
       Snapshot.putBack(backups.resolve("node-" + node), cluster.data(node));
       cluster.start(node);
+    }
+  }
+
+  /** All that a recovery has done if it is killed before it reconciles. */
+  private static void forceUpperShard(TestCluster cluster) throws Exception {
+    cluster.await(
+        "shard 1 waits for an operator",
+        _ -> cluster.run("status").out().contains("the disks are from different moments"));
+    var logs = new ArrayList<RecoveryState.ReplicaLog>();
+    for (int node : UPPER_NODES) {
+      try (var operator = cluster.connectAsOperator(node)) {
+        var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "WAITING");
+        logs.addAll(Json.read(state.text(), RecoveryState.class).replicas());
+      }
+    }
+    RecoveryState.ReplicaLog best =
+        logs.stream()
+            .filter(it -> it.uncorroborated().contains(1))
+            .max(Comparator.comparing(RecoveryState.ReplicaLog::lastIndex))
+            .orElseThrow();
+    String order =
+        "PIECEWISE RECOVER FORCE 1 %d %d %d 3 4 5"
+            .formatted(best.term(), best.stored(), System.currentTimeMillis() << 20);
+    try (var operator = cluster.connectAsOperator(best.node())) {
+      operator.call(List.of(order.split(" ")));
     }
   }
 

@@ -113,6 +113,17 @@ class BookmarkTest {
     assertNoBookmark();
   }
 
+  /** A topology that has gone back to the founding would erase a child that may get the slots. */
+  @Test
+  void aCopyIsNotCalledOffUnderTheEpochOfItsFounding() {
+    store.split(UPPER.first());
+    work(100);
+    store.callOff(0, 1, 1);
+    work(100);
+
+    assertThat(store.reports).noneMatch(Resharding.SplitOff.class::isInstance);
+  }
+
   private void copyUnderASecondLeader() {
     store.split(UPPER.first());
     work(100);
