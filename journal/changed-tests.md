@@ -544,5 +544,5 @@ The other test files that changed with B23 and B183 to B185 lost no line.
 ## A shard that goes back now waits (B23)
 
 `ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` put one shard's disks back while the other ran, and expected it to serve. That was [B23](bug-23-copies-of-running-nodes.md) itself.
-It now demands that the shard waits, and gives the one order that an interrupted `recover` would have given. All its earlier assertions follow unchanged.
+It now waits until the shard has stopped, and gives the one order that an interrupted `recover` would have given. All its earlier assertions follow unchanged.
 The patch `split-ordered-before-the-child-runs` removes the same condition as before, in its new place.

@@ -11,11 +11,12 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -173,27 +174,27 @@ class ShardReconciliationTest {
 
   /** All that a recovery has done if it is killed before it reconciles. */
   private static void forceUpperShard(TestCluster cluster) throws Exception {
-    cluster.await(
-        "shard 1 waits for an operator",
-        _ -> cluster.run("status").out().contains("the disks are from different moments"));
-    var logs = new ArrayList<RecoveryState.ReplicaLog>();
-    for (int node : UPPER_NODES) {
-      try (var operator = cluster.connectAsOperator(node)) {
-        var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "WAITING");
-        logs.addAll(Json.read(state.text(), RecoveryState.class).replicas());
-      }
-    }
-    RecoveryState.ReplicaLog best =
-        logs.stream()
-            .filter(it -> it.uncorroborated().contains(1))
-            .max(Comparator.comparing(RecoveryState.ReplicaLog::lastIndex))
-            .orElseThrow();
+    cluster.await("shard 1 waits for an operator", _ -> waitingCandidate(cluster).isPresent());
+    RecoveryState.ReplicaLog best = waitingCandidate(cluster).orElseThrow();
     String order =
         "PIECEWISE RECOVER FORCE 1 %d %d %d 3 4 5"
             .formatted(best.term(), best.stored(), System.currentTimeMillis() << 20);
     try (var operator = cluster.connectAsOperator(best.node())) {
       operator.call(List.of(order.split(" ")));
     }
+  }
+
+  private static Optional<RecoveryState.ReplicaLog> waitingCandidate(TestCluster cluster) {
+    var logs = new ArrayList<RecoveryState.ReplicaLog>();
+    for (int node : UPPER_NODES) {
+      try (var operator = cluster.connectAsOperator(node)) {
+        var state = (Reply.Bulk) operator.call("PIECEWISE", "RECOVER", "WAITING");
+        logs.addAll(Json.read(state.text(), RecoveryState.class).replicas());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return logs.stream().filter(it -> it.uncorroborated().contains(1)).findFirst();
   }
 
   private static void splitApart(TestCluster cluster) throws Exception {
