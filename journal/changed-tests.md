@@ -513,12 +513,16 @@ The two scripts of known issues are gone, and `LogBudgetTest` and `BookmarkTest`
 and `SteadyTable` tells a later reign that it is torn, as the real table does.
 # The other routes of B28
 
-These have had no review.
-
 | Test | Change |
 |---|---|
 | `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
 | `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 30 s where it had 10 |
+
+An independent review read both changes against 10792341, ran them, and found them as strict. It planted no bugs.
+
+- **`SortsByText`** has the same body, and must now end in a violation that names the order. Its own two texts differ, so it pins the wider refusal and shows no tie. No test now demands that a sort by text is allowed, which is the recorded cost.
+- **The case of B28** still counts any pass as the bug, and showed it by both routes. `OtherJvmTest` demands the refusal of the old route, with and without a suite. The 30 s only schedule the case and bound its run, and decide no verdict.
+- `AgendaTest` lost no line, and its new test holds the reading up itself, so it needs no fast machine. The model `Queries` offers the same answers in the same order.
 
 ## B126, with a small heap
 
