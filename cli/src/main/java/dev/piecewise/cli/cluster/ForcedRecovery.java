@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -77,9 +78,6 @@ final class ForcedRecovery {
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
-  /** The groups that the topology had when all of them had leaders again. */
-  private List<Integer> recorded = List.of();
-
   /** The latest epoch that any node showed in the round before. */
   private long epochSeen = Long.MAX_VALUE;
 
@@ -128,14 +126,24 @@ final class ForcedRecovery {
       }
       Thread.sleep(PAUSE);
     }
-    recorded = newest().groups().stream().map(GroupHosts::group).toList();
   }
 
-  /** The shards of the last look that have been founded since {@link #run}. */
-  List<GroupHosts> newShards() {
-    return newest().groups().stream()
-        .filter(it -> it.slots() != null && !recorded.contains(it.group()))
-        .toList();
+  /** Sentences to add to an obstacle, on the splits of the last look that cannot end. */
+  String namesakes() {
+    return states.values().stream()
+        .flatMap(state -> state.splits().stream())
+        .filter(split -> split.otherSlots() != null)
+        .map(
+            split ->
+                (". Shard %d cannot be split, since its child %d has the table of an earlier shard,"
+                        + " with slots %d-%d. That may be their last copy, so it is kept")
+                    .formatted(
+                        split.parent(),
+                        split.child(),
+                        split.otherSlots().first(),
+                        split.otherSlots().last()))
+        .distinct()
+        .collect(Collectors.joining());
   }
 
   private RecoveryState newest() {
@@ -298,12 +306,8 @@ final class ForcedRecovery {
   }
 
   private List<SurvivingReplicas> survivorsIn(RecoveryState newest) {
-    List<SurvivingReplicas> all = newest.groups().stream().map(this::survivorsOf).toList();
-    List<Integer> missed = all.stream().flatMap(it -> it.awaited().stream()).toList();
-    return all.stream()
-        .map(
-            it -> new SurvivingReplicas(it.group(), it.logs(), missed.contains(it.group().group())))
-        .toList();
+    return SurvivingReplicas.withTheMissed(
+        newest.groups().stream().map(this::survivorsOf).toList(), newest.parents());
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -366,7 +370,7 @@ final class ForcedRecovery {
       }
       return false;
     }
-    return views.stream().anyMatch(OpenSplit::childWaits);
+    return views.stream().anyMatch(it -> it.childWaits() || it.otherSlots() != null);
   }
 
   /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */

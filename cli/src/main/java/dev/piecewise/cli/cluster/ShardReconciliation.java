@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,8 +64,6 @@ final class ShardReconciliation {
   private final Set<Slots> slots = new LinkedHashSet<>();
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
   private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
-
-  private final Set<Integer> splitAgainAt = new HashSet<>();
   private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
   private ShardReconciliation(Survey cluster, Secret secret) {
@@ -101,11 +98,9 @@ final class ShardReconciliation {
         answer.get().transactions().forEach(it -> transactions.put(it.attempt(), it));
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
-          noteLostChildren(recovery);
           return report(null);
         }
         for (UnrecordedSplit split : answer.get().unrecordedSplits()) {
-          splitAgainAt.add(split.at());
           Optional<String> refusal = order(split);
           if (refusal.isPresent()) {
             return report(refusal.get());
@@ -114,18 +109,7 @@ final class ShardReconciliation {
       }
       Thread.sleep(PAUSE);
     }
-    return report("the time ran out while reconciling shards " + waitingFor);
-  }
-
-  /** A child that takes the place of one which the topology never heard of lacks its writes. */
-  private void noteLostChildren(ForcedRecovery recovery) throws InterruptedException {
-    if (!splitAgainAt.isEmpty()) {
-      recovery.lookAgain();
-      recovery.newShards().stream()
-          .filter(it -> splitAgainAt.contains(it.slots().first()))
-          .map(it -> new Slots(it.slots().first(), it.slots().last(), it.group(), null, true))
-          .forEach(slots::add);
-    }
+    return report("the time ran out while reconciling shards " + waitingFor + recovery.namesakes());
   }
 
   /**
@@ -136,7 +120,8 @@ final class ShardReconciliation {
     Ruling ruling =
         splits
             .computeIfAbsent(
-                split, it -> new Petition(List.of("SPLIT", it.shard(), it.at()), secret))
+                split,
+                it -> new Petition(List.of("RESPLIT", it.shard(), it.at(), it.child()), secret))
             .put(cluster, SPLIT_WAIT);
     if (ruling.result() != Ruling.State.PENDING) {
       splits.remove(split);

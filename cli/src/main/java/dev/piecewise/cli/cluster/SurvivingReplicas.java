@@ -2,8 +2,11 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -11,7 +14,8 @@ import java.util.stream.LongStream;
 /**
  * The replicas of one group on the nodes that are not lost, and what can be made of them.
  *
- * @param missed whether another shard depends on a write that none of them has shown to have
+ * @param missed whether another shard depends on a write that none of them has shown to have, or
+ *     that its parent may have lost before it was split off
  */
 record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed) {
   private static final Comparator<ReplicaLog> BY_LOG =
@@ -19,6 +23,30 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
 
   SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
     this(group, logs, false);
+  }
+
+  /**
+   * Marks the groups that others wait for. Such a shard may have served and been split since its
+   * loss, so its descendants are marked too. Only one that waits for it is known to be older.
+   */
+  static List<SurvivingReplicas> withTheMissed(
+      List<SurvivingReplicas> groups, Map<Integer, Integer> parents) {
+    var missed = new HashSet<Integer>();
+    for (int cited : groups.stream().flatMap(it -> it.awaited().stream()).distinct().toList()) {
+      var heirs = new ArrayList<>(List.of(cited));
+      for (int next = 0; next < heirs.size(); next++) {
+        for (SurvivingReplicas shard : groups) {
+          if (heirs.get(next).equals(parents.get(shard.group.group()))
+              && !shard.awaited().contains(cited)) {
+            heirs.add(shard.group.group());
+          }
+        }
+      }
+      missed.addAll(heirs);
+    }
+    return groups.stream()
+        .map(it -> new SurvivingReplicas(it.group, it.logs, missed.contains(it.group.group())))
+        .toList();
   }
 
   /**

@@ -331,6 +331,34 @@ class RecoverTest {
     }
   }
 
+  /** They are made again in another order, so the next free id is not the right one. */
+  @Test
+  void splitsThatOnlyTheTablesRememberGetTheirOwnChildren() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=40")) {
+      cluster.killAll();
+      for (int node : List.of(0, 1, 2)) {
+        DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
+      }
+      cluster.run("up").succeeds();
+      cluster.run("split", 0, "--at", 8192).succeeds();
+      cluster.run("split", 1, "--at", 12288).succeeds();
+      cluster.run("split", 0, "--at", 4096).succeeds();
+      for (int pass = 0; pass < 15; pass++) {
+        write(cluster, 0);
+      }
+      cluster.run("down").succeeds();
+      for (int node : List.of(0, 1, 2)) {
+        Folders.erase(cluster.data(node).resolve("log"));
+        DurabilityTest.copy(backups.resolve("log-" + node), cluster.data(node).resolve("log"));
+        cluster.start(node);
+      }
+
+      assertThat(recover(cluster).out()).doesNotContain("had lost slots", "stale copy");
+
+      assertAllRead(cluster, 0);
+    }
+  }
+
   /** The log on nodes 0 and 1 has forgotten what only their tables held. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

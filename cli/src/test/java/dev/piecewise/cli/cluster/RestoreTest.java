@@ -94,7 +94,8 @@ class RestoreTest {
 
       try (var watcher = cluster.connect(0)) {
         assertThat(insist(watcher, "WATCH", "{b}free")).isEqualTo(new Reply.Status("OK"));
-        recover(cluster);
+        assertThat(recover(cluster).out())
+            .contains("since shards [2] have lost their parts", "in slots 1-8191 of shard 2");
         watcher.call("MULTI");
         watcher.call("SET", "{b}free", "unprotected");
         assertThat(watcher.call("EXEC")).matches(it -> it instanceof Reply.Nil || it.asksAgain());

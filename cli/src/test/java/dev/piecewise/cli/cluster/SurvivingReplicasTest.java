@@ -8,6 +8,8 @@ import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -165,6 +167,48 @@ class SurvivingReplicasTest {
         survivors(log(0, 1000, forced), log(1, 8, new Origin(5, 3, 1, 2, 100, false)));
     assertThat(replicas.rivals()).isEmpty();
     assertThat(replicas.best().orElseThrow().node()).isZero();
+  }
+
+  /** Shard 1 cites what shard 0 has lost, so it was split off before that loss. */
+  @Test
+  void theShardsThatMayHaveBeenSplitOffSinceALossShareIt() {
+    List<SurvivingReplicas> shards =
+        IntStream.range(0, 6)
+            .mapToObj(
+                shard ->
+                    new SurvivingReplicas(
+                        new GroupHosts(shard, OLD, null),
+                        shard == 1 ? List.of(citing(0)) : List.of()))
+            .toList();
+
+    assertThat(SurvivingReplicas.withTheMissed(shards, Map.of(1, 0, 3, 0, 2, 3, 4, 1)))
+        .filteredOn(SurvivingReplicas::missed)
+        .extracting(it -> it.group().group())
+        .containsExactly(0, 2, 3);
+  }
+
+  private static ReplicaLog citing(int shard) {
+    return new ReplicaLog(
+        1,
+        0,
+        1,
+        false,
+        false,
+        false,
+        false,
+        false,
+        false,
+        OLD,
+        List.of(),
+        1,
+        9,
+        0,
+        9,
+        9,
+        0,
+        History.NONE,
+        null,
+        List.of(shard));
   }
 
   private static SurvivingReplicas survivors(ReplicaLog... logs) {

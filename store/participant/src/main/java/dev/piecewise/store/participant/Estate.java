@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.Reconciliation.Start;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -59,20 +60,30 @@ final class Estate {
     return !served.equals(deed.slots());
   }
 
-  /** The first slots of the ranges that it knows to have been split off from it. */
-  List<Integer> splitPoints() {
-    var points = new ArrayList<Integer>();
-    deed.gifts().forEach(gift -> points.add(gift.first()));
-    rangeStarts().stream().filter(deed.slots()::canSplitAt).forEach(points::add);
+  /** Where the ranges begin that it knows to have been split off from it. */
+  List<Start> splitPoints() {
+    var points = new ArrayList<Start>();
+    deed.gifts().forEach(gift -> points.add(Start.of(gift)));
+    rangeStarts().stream().filter(it -> deed.slots().canSplitAt(it.slot())).forEach(points::add);
     return points;
+  }
+
+  /** The slots that it began with: those that it holds, and those that it has given away. */
+  Optional<Span> firstSlots() {
+    if (deed == null) {
+      return Optional.empty();
+    }
+    int last =
+        deed.gifts().stream().mapToInt(ShardMap.Range::last).reduce(deed.slots().last(), Math::max);
+    return Optional.of(new Span(deed.slots().first(), last));
   }
 
   boolean owns(int slot) {
     return served.contains(slot);
   }
 
-  List<Integer> rangeStarts() {
-    return map.ranges().stream().map(ShardMap.Range::first).toList();
+  List<Start> rangeStarts() {
+    return map.ranges().stream().map(Start::of).toList();
   }
 
   ShardMap map() {

@@ -4,8 +4,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.shard.Span;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a splitting shard and its child say to each other. Nobody else may rely on it.
@@ -75,9 +77,10 @@ public final class Handover {
    * has gone on to a later parcel, one of the two tables has gone back in time.
    *
    * @param taken the last parcel that the child has logged
-   * @param ownsSlots whether the child has its slots already
+   * @param owned the slots that the child has already, with those that it has handed on. They may
+   *     be others, if its table is that of an earlier shard whose id the topology has lost
    */
-  public record Mismatch(Label label, Label taken, boolean ownsSlots) implements Message {}
+  public record Mismatch(Label label, Label taken, Optional<Span> owned) implements Message {}
 
   /** A last {@link Parcel} or a {@link Receipt}, with all that its receiver then depends on. */
   public record Citable(Message message, List<Citation> cited) implements Message {

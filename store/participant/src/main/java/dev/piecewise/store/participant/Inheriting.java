@@ -19,12 +19,16 @@ final class Inheriting {
     taken = stored.taken();
   }
 
+  long epoch() {
+    return taken.epoch();
+  }
+
   /** Only a confirmed leader can tell: a deposed one may not know of the latest parcels. */
   void check(Handover.CheckPosition check) {
     Handover.Label label = check.label();
     if (!label.equals(taken) && !isDue(label)) {
       desk.outbox.sendOnceConfirmed(
-          check.parent(), new Handover.Mismatch(label, taken, desk.estate.ownsAny()));
+          check.parent(), new Handover.Mismatch(label, taken, desk.estate.firstSlots()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.Reconciliation.Start;
 import dev.piecewise.store.contracts.shard.Reconciliation.State;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -39,7 +40,7 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
       Span slots, int owner, Optional<Integer> staleHolder, boolean ownerHadLostThem) {}
 
   /** A split that a shard knows of, and the topology does not. The directory has to order it. */
-  public record UnrecordedSplit(int shard, int at) {}
+  public record UnrecordedSplit(int shard, int at, int child) {}
 
   /**
    * What the reconciler has done so far.
@@ -58,6 +59,9 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
 
   /** This round's answers, by shard. */
   private final SortedMap<Integer, State> states = new TreeMap<>();
+
+  /** The epoch of each split that the topology was found to lack, by its slot. */
+  private final SortedMap<Integer, Long> unrecordedEpochs = new TreeMap<>();
 
   private ShardMap topology;
   private long round;
@@ -116,17 +120,26 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
   }
 
   private void endRound(Context context) {
-    var heardOf = new HashSet<Integer>();
+    var heardOf = new HashSet<Start>();
     states.values().forEach(state -> heardOf.addAll(state.rangeStarts()));
-    unrecordedSplits =
-        states.values().stream().flatMap(it -> unrecordedIn(it, heardOf).stream()).toList();
+    var unrecorded = new ArrayList<UnrecordedSplit>();
+    for (State state : states.values()) {
+      noteReplacedChild(state);
+      unrecordedIn(state, heardOf)
+          .ifPresent(
+              start -> {
+                unrecorded.add(new UnrecordedSplit(state.shard(), start.slot(), start.shard()));
+                unrecordedEpochs.putIfAbsent(start.slot(), start.epoch());
+              });
+    }
+    unrecordedSplits = List.copyOf(unrecorded);
     troubled = states.values().stream().filter(this::isTroubled).map(State::shard).toList();
     done = troubled.isEmpty() && watermarkKnown;
     states.values().forEach(it -> forgottenBelow = Math.max(forgottenBelow, it.forgottenBelow()));
     watermarkKnown = true;
     if (states.values().stream().allMatch(this::agreesWithTopology)) {
       orphans.take(states.values(), topology, context);
-    } else if (states.values().stream().noneMatch(State::transferring)) {
+    } else if (states.values().stream().noneMatch(it -> it.transferring() || holdsOtherSlots(it))) {
       repairOwnership(context);
     }
   }
@@ -155,6 +168,14 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
     }
   }
 
+  /** A child whose table has survived takes no second copy. One that does lacks its own writes. */
+  private void noteReplacedChild(State state) {
+    Span slots = rangeOf(state.shard()).slots();
+    if (state.inheritedIn() > unrecordedEpochs.getOrDefault(slots.first(), Long.MAX_VALUE)) {
+      note(new SlotRepair(slots, state.shard(), Optional.empty(), true));
+    }
+  }
+
   private void note(SlotRepair repair) {
     if (repairs.stream()
         .noneMatch(
@@ -167,12 +188,14 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
    * The highest comes first, since the directory gives a child all the slots above a split. Another
    * shard's map counts too, or that shard would go on asking a child that no longer exists.
    */
-  private Optional<UnrecordedSplit> unrecordedIn(State state, Set<Integer> heardOf) {
+  private Optional<Start> unrecordedIn(State state, Set<Start> heardOf) {
     Span slots = rangeOf(state.shard()).slots();
+    Comparator<Start> order =
+        Comparator.comparing(Start::slot).thenComparing(Start::epoch).thenComparing(Start::shard);
     return Stream.of(state.splitPoints(), heardOf)
-        .flatMap(points -> points.stream().filter(slots::canSplitAt).max(Integer::compare).stream())
-        .findFirst()
-        .map(at -> new UnrecordedSplit(state.shard(), at));
+        .flatMap(
+            starts -> starts.stream().filter(it -> slots.canSplitAt(it.slot())).max(order).stream())
+        .findFirst();
   }
 
   private boolean isTroubled(State state) {
@@ -182,6 +205,11 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
   private boolean agreesWithTopology(State state) {
     return state.held().equals(Optional.of(rangeOf(state.shard()).slots()))
         && unrecordedSplits.stream().noneMatch(split -> split.shard() == state.shard());
+  }
+
+  /** Its table is that of an earlier shard with its id. No repair may count on it, or empty it. */
+  private boolean holdsOtherSlots(State state) {
+    return state.held().filter(held -> held.first() != rangeOf(state.shard()).first()).isPresent();
   }
 
   private boolean holdsTooMuch(State state) {

@@ -431,6 +431,7 @@ final class Reign {
             owner ? Optional.of(desk.estate.heldSlots()) : Optional.empty(),
             owner ? desk.estate.splitPoints() : List.of(),
             desk.estate.rangeStarts(),
+            inheriting.epoch(),
             splitting.isTransferring(),
             Math.max(forgetting.forgottenBelow(), thinning.thinnedBelow()),
             decisions.possibleOrphans(order.forgottenBelow()),

@@ -134,12 +134,15 @@ final class Splitting {
     }
     long epoch =
         Math.max(mismatch.label().epoch(), desk.estate.map().rangeOf(slots.first()).epoch());
-    if (!mismatch.ownsSlots()) {
+    if (mismatch.owned().isEmpty()) {
       context.mark("restarted a copy");
       desk.estate.skipCopies(mismatch.taken().copy());
       Ref<Resharding.Report> asker = isUnderWay(epoch) ? director : null;
       begin(slots, courier.child(), epoch, context);
       director = asker;
+    } else if (!areTheSlots(mismatch.owned().get())) {
+      // Either table may be a last copy, and calling the split off would erase the child's.
+      context.mark("found that the child has other slots");
     } else if (isBequeathing()) {
       finish(context);
     } else {
@@ -347,6 +350,10 @@ final class Splitting {
     copy = null;
     director = null;
     childOwnsSlots = false;
+  }
+
+  private boolean areTheSlots(Span owned) {
+    return owned.first() == slots.first() && owned.last() >= slots.last();
   }
 
   private static boolean isOrdered(ShardMap.Range gift, Resharding.Split order) {

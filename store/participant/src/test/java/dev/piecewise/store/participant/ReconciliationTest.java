@@ -305,6 +305,69 @@ class ReconciliationTest {
     assertThat(store.reports.getLast()).isEqualTo(new Resharding.SplitDone(0, founded));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitThatIsMadeAgainIsALossOnlyIfTheChildsTableIsGone(boolean survived) {
+    splitAndOverwrite();
+    if (!survived) {
+      rollBack(1, Map.of());
+    }
+    topology = founding;
+    Reconciler reconciler = poll(addReconciler());
+    assertThat(reconciler.progress().unrecordedSplits())
+        .containsExactly(new Reconciler.UnrecordedSplit(0, UPPER.first(), 1));
+
+    ShardMap.Range again = orderSplit(UPPER, reconciler);
+    topology = founding.with(again);
+
+    assertThat(poll(reconciler).progress().done()).isTrue();
+    assertThat(reconciler.progress().repairs())
+        .isEqualTo(
+            survived ? List.of() : List.of(new SlotRepair(UPPER, 1, Optional.empty(), true)));
+    assertThat(read(UPPER_KEY)).isEqualTo(value(survived ? "new" : null));
+  }
+
+  @Test
+  void aTopologyThatIsOnlyBehindIsNoLoss() {
+    splitAndOverwrite();
+    ShardMap latest = topology;
+    topology = founding;
+    Reconciler reconciler = poll(addReconciler());
+
+    topology = latest;
+
+    assertThat(poll(reconciler).progress().done()).isTrue();
+    assertThat(reconciler.progress().repairs()).isEmpty();
+  }
+
+  /** The parent and the topology have lost the split, and its child's id is used for another. */
+  @Test
+  void aParentKeepsItsRowsIfItsChildOwnsOtherSlots() {
+    Map<Bytes, Object> before = splitAndOverwrite();
+    topology = founding;
+    rollBack(0, before);
+    store.reports.clear();
+
+    orderSplit(Span.ALL.from(100), addReconciler());
+
+    assertThat(count(store.tables.getFirst(), Stored.Data.class)).isOne();
+    assertThat(store.reports).as("neither done, nor off so that the child is erased").isEmpty();
+  }
+
+  /** Shard 1 is the child, under an epoch that was never used. */
+  private ShardMap.Range orderSplit(Span slots, Reconciler reconciler) {
+    long epoch = 100;
+    var child = new ShardMap.Owner(1, List.of(1), epoch);
+    var director = SimulatedStore.SELF.as(Resharding.DIRECTOR);
+    outside()
+        .send(Resharding.at(0, 0), new Resharding.Split(epoch, slots.first(), child, director));
+    for (int round = 0; round < 5; round++) {
+      pass(1);
+      poll(reconciler);
+    }
+    return new ShardMap.Range(slots, child, epoch);
+  }
+
   private void beginReign(long forcedAt) {
     store.tables.getFirst().forcedAt = forcedAt;
     store
@@ -385,17 +448,26 @@ class ReconciliationTest {
   }
 
   private Reconciler.Progress reconcile() {
+    Reconciler.Progress progress = poll(addReconciler()).progress();
+    assertThat(progress.done()).isTrue();
+    return progress;
+  }
+
+  private Reconciler addReconciler() {
     var reconciler = new Reconciler();
     store.simulation.add(
         (input, context) -> reconciler.receive((Reconciliation.Input) input, context),
         RECONCILER,
         Reconciler.INTERFACES);
-    for (int poll = 0; poll < 100 && !reconciler.progress().done(); poll++) {
+    return reconciler;
+  }
+
+  private Reconciler poll(Reconciler reconciler) {
+    for (int poll = 0; poll < 100 && (poll == 0 || !reconciler.progress().done()); poll++) {
       outside().send(RECONCILER, new Reconciliation.Poll(topology));
       store.simulation.runFor(Duration.ofMillis(50));
     }
-    assertThat(reconciler.progress().done()).isTrue();
-    return reconciler.progress();
+    return reconciler;
   }
 
   private Vote read(Bytes key) {

@@ -68,7 +68,8 @@ final class Clerk {
     if (change instanceof Change.OfShard it) {
       boolean exists =
           chart().group(it.shard()).flatMap(Group::share).isPresent()
-              || (it.shard() == Group.DIRECTORY && !(it instanceof Change.Split));
+              || (it.shard() == Group.DIRECTORY
+                  && !(it instanceof Change.Split || it instanceof Change.SplitAgain));
       if (!exists) {
         return refusal(Reason.NO_SUCH_SHARD, it.shard());
       } else if (chart().changing().contains(it.shard())) {
@@ -76,7 +77,10 @@ final class Clerk {
       }
     }
     return switch (change) {
-      case Change.Split(int shard, Optional<Integer> at) -> split(group(shard), at);
+      case Change.Split(int shard, Optional<Integer> at) ->
+          split(group(shard), at, Optional.empty());
+      case Change.SplitAgain(int shard, int at, int child) ->
+          split(group(shard), Optional.of(at), Optional.of(child));
       case Change.Move(int shard, List<Integer> to) -> move(group(shard), to);
       case Change.Unpin(int shard) -> pin(group(shard), false);
       case Change.Drain(int node) -> assign(node, Role.DRAINED);
@@ -88,7 +92,7 @@ final class Clerk {
     };
   }
 
-  private Ruling split(Group parent, Optional<Integer> asked) {
+  private Ruling split(Group parent, Optional<Integer> asked, Optional<Integer> formerChild) {
     for (Group shard : chart().shards()) {
       Group.Share share = shard.share().orElseThrow();
       if (share.parent() == parent.id() && asked.equals(Optional.of(share.slots().first()))) {
@@ -111,7 +115,10 @@ final class Clerk {
     var members = new ArrayList<>(founders.get());
     Collections.rotate(members, -1);
     members.sort(Comparator.comparing(loads::leadersOn));
-    int child = chart().nextChildOf(parent.id());
+    int child =
+        formerChild
+            .filter(id -> chart().isFreeForChildOf(parent.id(), id))
+            .orElseGet(() -> chart().nextChildOf(parent.id()));
     return begin(Group.unborn(child, members, new Group.Founding(parent.id(), at)));
   }
 

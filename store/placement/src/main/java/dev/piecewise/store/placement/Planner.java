@@ -47,7 +47,7 @@ final class Planner {
 
   void heed(Change change) {
     switch (change) {
-      case Change.Split _, Change.Move _ -> keepCalm();
+      case Change.Split _, Change.SplitAgain _, Change.Move _ -> keepCalm();
       case Change.Join _, Change.Undrain _, Change.Unpin _ -> calm = 0;
       case Change.Drain _, Change.Remove _, Change.DeclareLost _ -> {}
     }

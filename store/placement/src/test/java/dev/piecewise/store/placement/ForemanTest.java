@@ -76,6 +76,20 @@ class ForemanTest {
     assertThat(directory.outcomeOf(split)).isEqualTo(new Outcome.Split(1, 100));
   }
 
+  /** The tables of that id may have survived, and own those slots. */
+  @Test
+  void aSplitThatIsMadeAgainGetsItsFormerChildIfThatIdIsFree() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3), List.of(2, 3, 4)));
+
+    directory.ask(new Change.SplitAgain(0, 100, 6));
+    directory.ask(new Change.SplitAgain(1, 9000, 1));
+
+    assertThat(directory.chart().group(6).orElseThrow().task())
+        .contains(new Group.Receiving(0, 100));
+    assertThat(directory.chart().group(3).orElseThrow().task())
+        .contains(new Group.Receiving(1, 9000));
+  }
+
   private static Member member(int id) {
     return new Member(
         id,

@@ -17,6 +17,12 @@ public sealed interface Change {
   record Split(int shard, Optional<Integer> at) implements OfShard {}
 
   /**
+   * Makes a split again that the topology has lost. The new shard gets the id that {@code child}
+   * had, if that is free, since the tables of that id may have survived.
+   */
+  record SplitAgain(int shard, int at, int child) implements OfShard {}
+
+  /**
    * Puts the replicas of a shard, or of {@link Group#DIRECTORY}, on these nodes, and pins them:
    * only a repair or a drain moves them unasked. If they do move, the first node is to lead.
    */

@@ -85,14 +85,23 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
    * founding shards, so any shard's name says which of those it descends from.
    */
   public int nextChildOf(int parent) {
-    int step =
-        (int) shards().stream().filter(it -> it.share().get().parent() == Group.NO_PARENT).count();
+    int step = founders();
     Set<Integer> used = groups.stream().map(Group::id).collect(Collectors.toSet());
     int child = parent;
     while (used.contains(child)) {
       child += step;
     }
     return child;
+  }
+
+  /** Whether this id is unused, and fits a child of that shard. */
+  public boolean isFreeForChildOf(int parent, int id) {
+    return id >= 0 && (id - parent) % founders() == 0 && group(id).isEmpty();
+  }
+
+  private int founders() {
+    return (int)
+        shards().stream().filter(it -> it.share().get().parent() == Group.NO_PARENT).count();
   }
 
   /** The groups that own slots. */

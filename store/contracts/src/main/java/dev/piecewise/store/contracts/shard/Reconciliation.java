@@ -69,8 +69,9 @@ public final class Reconciliation {
    * A shard's state, from a leader that still led after it was asked.
    *
    * @param held the slots that its own table says it owns
-   * @param splitPoints the first slots of the ranges that it knows to have been split off from it
-   * @param rangeStarts the first slots of all the ranges in its map of the cluster
+   * @param splitPoints where the ranges begin that it knows to have been split off from it
+   * @param rangeStarts where all the ranges in its map of the cluster begin
+   * @param inheritedIn the epoch of the split whose copy it last took, or 0
    * @param transferring whether it has given up slots that its child has not yet acknowledged
    * @param unresolved how many of its undecided attempts may turn out to be orphans, or already are
    * @param orphans the oldest few
@@ -79,8 +80,9 @@ public final class Reconciliation {
       long round,
       int shard,
       Optional<Span> held,
-      List<Integer> splitPoints,
-      List<Integer> rangeStarts,
+      List<Start> splitPoints,
+      List<Start> rangeStarts,
+      long inheritedIn,
       boolean transferring,
       long forgottenBelow,
       int unresolved,
@@ -90,6 +92,13 @@ public final class Reconciliation {
       splitPoints = List.copyOf(splitPoints);
       rangeStarts = List.copyOf(rangeStarts);
       orphans = List.copyOf(orphans);
+    }
+  }
+
+  /** The first slot of a range, with the shard that was given it and the epoch of that split. */
+  public record Start(int slot, int shard, long epoch) {
+    public static Start of(ShardMap.Range range) {
+      return new Start(range.first(), range.owner().shard(), range.epoch());
     }
   }
 

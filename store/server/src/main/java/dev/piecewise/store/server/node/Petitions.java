@@ -84,6 +84,10 @@ final class Petitions implements Machine<Placement.Answer> {
     List<Integer> rest = arguments.stream().skip(1).map(Integer::valueOf).toList();
     return switch (name) {
       case "SPLIT" -> new Change.Split(subject, rest.stream().findFirst());
+      case "RESPLIT" -> {
+        ClusterConfig.require(rest.size() == 2, "RESPLIT takes a shard, a slot and a child");
+        yield new Change.SplitAgain(subject, rest.getFirst(), rest.getLast());
+      }
       case "MOVE" -> new Change.Move(subject, rest);
       case "UNPIN" -> new Change.Unpin(subject);
       case "DRAIN" -> new Change.Drain(subject);

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -181,7 +182,23 @@ record RecoveryAdmin(Node node, Chart founding) {
                     new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
-        chart.groups().stream().flatMap(group -> splitInto(group, chart).stream()).toList());
+        chart.groups().stream().flatMap(group -> splitInto(group, chart).stream()).toList(),
+        parentsIn(chart));
+  }
+
+  private static Map<Integer, Integer> parentsIn(Chart chart) {
+    var parents = new TreeMap<Integer, Integer>();
+    for (Group group : chart.groups()) {
+      if (group.task().orElse(null) instanceof Group.Birth birth) {
+        parents.put(group.id(), birth.parent());
+      }
+      group
+          .share()
+          .map(Group.Share::parent)
+          .filter(it -> it != Group.NO_PARENT)
+          .ifPresent(it -> parents.put(group.id(), it));
+    }
+    return parents;
   }
 
   private Optional<OpenSplit> splitInto(Group child, Chart chart) {
@@ -197,10 +214,11 @@ record RecoveryAdmin(Node node, Chart founding) {
                         birth.parent(),
                         child.id(),
                         child.epoch(),
-                        it.servedSlots().isPresent(),
-                        it.awaitsSlots()))
+                        it.servedSlots().filter(slots -> slots.first() == birth.at()).isPresent(),
+                        it.awaitsSlots(),
+                        it.servedSlots().filter(slots -> slots.first() != birth.at()).orElse(null)))
             .exceptionally(
-                _ -> new OpenSplit(birth.parent(), child.id(), child.epoch(), false, false))
+                _ -> new OpenSplit(birth.parent(), child.id(), child.epoch(), false, false, null))
             .join());
   }
 

@@ -4,6 +4,7 @@ import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.shard.Span;
 import dev.piecewise.store.replication.History;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What {@code recover} needs to know of one node, in reply to {@code PIECEWISE RECOVER}.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param holders the nodes that may be given replicas, the best for the directory first
  * @param groups those that must have a leader, the directory first
  * @param splits those in which the parent has been told to hand its slots over
+ * @param parents for each group that came of a split, the shard that was split
  */
 public record RecoveryState(
     long epoch,
@@ -24,14 +26,22 @@ public record RecoveryState(
     List<Integer> holders,
     List<GroupHosts> groups,
     List<ReplicaLog> replicas,
-    List<OpenSplit> splits) {
+    List<OpenSplit> splits,
+    Map<Integer, Integer> parents) {
 
   /**
    * A split whose end the topology does not show, and what this node knows of its child. Neither
    * flag is set unless it leads that child.
+   *
+   * @param otherSlots null, unless the child has the table of an earlier shard with these slots
    */
   public record OpenSplit(
-      int parent, int child, long epoch, boolean childServes, boolean childWaits) {}
+      int parent,
+      int child,
+      long epoch,
+      boolean childServes,
+      boolean childWaits,
+      Span otherSlots) {}
 
   /**
    * Where the topology puts one group.

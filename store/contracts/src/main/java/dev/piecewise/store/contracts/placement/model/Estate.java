@@ -62,7 +62,8 @@ final class Estate {
       case Change.Drain(int node) -> foregoneRole(node, Role.DRAINED);
       case Change.Undrain(int node) -> foregoneRole(node, Role.HOLDER);
       case Change.Remove(int node) -> foregoneRemoval(node);
-      case Change.DeclareLost _ -> throw new UnexpectedInput("no promise spans a forced recovery");
+      case Change.DeclareLost _, Change.SplitAgain _ ->
+          throw new UnexpectedInput("no promise spans a forced recovery");
       case Change.Unpin _, Change.Join _ -> Optional.empty();
     };
   }

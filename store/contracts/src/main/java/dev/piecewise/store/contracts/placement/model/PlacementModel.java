@@ -126,7 +126,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                   ? new Outcome.Refused(Reason.NOT_DRAINED, node)
                   : estate.assign(node, Member.Role.REMOVED);
       case Change.Join join -> request.outcome = estate.admit(join);
-      case Change.Move _, Change.Unpin _, Change.DeclareLost _ ->
+      case Change.Move _, Change.Unpin _, Change.DeclareLost _, Change.SplitAgain _ ->
           request.outcome = new Outcome.Done();
     }
   }
@@ -150,7 +150,12 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
         yield excuses;
       }
       case Change.Drain _ -> List.of(tooFew);
-      case Change.Unpin _, Change.Undrain _, Change.Remove _, Change.DeclareLost _, Change.Join _ ->
+      case Change.Unpin _,
+          Change.Undrain _,
+          Change.Remove _,
+          Change.SplitAgain _,
+          Change.DeclareLost _,
+          Change.Join _ ->
           List.of();
     };
   }
