@@ -141,6 +141,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B183 | [`recover` never ended while a split was open](bug-183-recover-waits-for-an-unborn-child.md) | Fixed |
 | B184 | [`recover` erased a split's child, and said nothing](bug-184-recover-erases-a-child.md) | Fixed |
 | B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Open |
+| B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
+| B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |

@@ -22,4 +22,4 @@ A split that is made again gives its child a new name too, since an earlier chil
 before it goes on (`aLossThatAnOperatorNamesEndsWatchesForGood`, and the end of `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord`). Until `recover` is run, or if no other shard cites the lost write, nothing shows that loss:
 see [B23](bug-23-copies-of-running-nodes.md).
 A second test split that shard before `recover`, and its child kept the old mask. In that scene every shard now logs the new name (`RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`), so every earlier watch ends.
-`recover` then names only the parent's slots, and does not list the half-applied transaction. Its output says that it cannot know about keys which a split has since put on different shards.
+`recover` then named only the parent's slots, and did not list the half-applied transaction: see [B187](bug-187-a-loss-before-a-split.md).

@@ -505,3 +505,11 @@ The 27 older ones name the same check, violation and blame as before, and where 
 | `copy-of-a-salvage-clears-an-old-log`, `followers-forget-what-the-leader-has-not-synced` | They are new. In the first a replica is cleared after its client has taken a copy. In the second a follower deletes an entry that its crashed leader lacks |
 | `sole-member-counts-an-old-support`, `former-replicas-elect-a-leader`, `live-node-is-declared-lost`, `credits-withhold-each-other`, `deposed-leader-commits-its-decline`, `forgotten-attempt-is-never-decided`, `repeated-split-copies-attempts-without-rows` | New runs with unchanged patches. Their last steps fit their bugs; the rest was not read step by step |
 | `old-disks-take-a-shard-back` | A new run, whose patch takes out two rules. As judged above, the trace alone no longer guards the floor, and `store.former-replicas.moved-back` does |
+
+## B186 and B187
+
+| Test | Change |
+|---|---|
+| `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince` | It also requires `recover` to list the transaction and to name the child's slots |
+| `ReconciliationTest` | The helper `reconcile` is divided in three, so that a test can poll one reconciler under two topologies. It asserts what it did |
+| The trace `repeated-split-copies-attempts-without-rows` | The same run. Four lines show the new fields of `State` |
