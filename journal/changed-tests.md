@@ -505,6 +505,25 @@ The 27 older ones name the same check, violation and blame as before, and where 
 | `copy-of-a-salvage-clears-an-old-log`, `followers-forget-what-the-leader-has-not-synced` | They are new. In the first a replica is cleared after its client has taken a copy. In the second a follower deletes an entry that its crashed leader lacks |
 | `sole-member-counts-an-old-support`, `former-replicas-elect-a-leader`, `live-node-is-declared-lost`, `credits-withhold-each-other`, `deposed-leader-commits-its-decline`, `forgotten-attempt-is-never-decided`, `repeated-split-copies-attempts-without-rows` | New runs with unchanged patches. Their last steps fit their bugs; the rest was not read step by step |
 | `old-disks-take-a-shard-back` | A new run, whose patch takes out two rules. As judged above, the trace alone no longer guards the floor, and `store.former-replicas.moved-back` does |
+Two changes have had no review. The watch that `RestoreTest` holds across `recover` is on a key that no attempt in doubt locks, since the first choice was sometimes refused. And the traces of the whole store were written again, as above, once every witness named its hosts.
+
+# For B48 and B70
+
+The two scripts of known issues are gone, and `LogBudgetTest` and `BookmarkTest` take their place. No existing test changed. Of their helpers, `SimulatedStore` can now repeat a split's order and call it off,
+and `SteadyTable` tells a later reign that it is torn, as the real table does.
+# The other routes of B28
+
+These have had no review.
+
+| Test | Change |
+|---|---|
+| `SetOrderTest.SortsByText` | It had to pass, and now has to be refused. Two unequal elements can have one text, and the sort then leaves them in the JVM's order |
+| `known-issues/run B28` | Its record's `toString` is refused, and is in `OtherJvmTest`. It now shows colliding keys, and a driver's reflection. It compiles two suites, so it has 30 s where it had 10 |
+
+## B126, with a small heap
+
+No assertion changed. `ClientSocketTest` has room for a second client, `Doorstep`'s store counts the departures that it is told of, and the participant's `Simulation` notes the most that was held and can give leaders a share.
+The case of B126 left `known-issues/`, since it passes.
 
 ## B186 and B187
 

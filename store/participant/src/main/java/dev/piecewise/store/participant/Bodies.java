@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.Judge;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ import java.util.function.Predicate;
 final class Bodies {
   /** A fetch takes on tasks until they examine this share of the shard's memory. */
   private static final int FETCHES_IN_MEMORY = 64;
+
+  /** Or this part of its even share of the node's, so that all shards can vote at once. */
+  private static final int FETCHES_IN_SHARE = 8;
 
   /** A ticket may queue here for so many times as long as it may for its keys. */
   private static final int PATIENCE_FACTOR = 4;
@@ -99,7 +103,11 @@ final class Bodies {
     // What is left belongs to attempts that may be in doubt, so nobody waits for it to go. Without
     // room, tickets go on without their bodies, and are refused.
     boolean hasRoom = workspace.heldBytes() < memoryBytes;
-    for (long bytes = 0; !queue.isEmpty() && bytes < memoryBytes / FETCHES_IN_MEMORY; ) {
+    long mostBytes =
+        Math.min(
+            memoryBytes / FETCHES_IN_MEMORY,
+            context.evenShareOf(Participant.MEMORY) / FETCHES_IN_SHARE);
+    for (long bytes = 0; !queue.isEmpty() && bytes < mostBytes; ) {
       Task task = queue.removeFirst();
       fetching.add(task);
       if (task instanceof Ticket ticket && !isWanted.test(ticket)) {
@@ -144,6 +152,16 @@ final class Bodies {
     return rows.isEmpty()
         || (outbox.heldBytes() < memoryBytes
             && rows.stream().noneMatch(row -> workspace.cellIn(row).isOutline()));
+  }
+
+  /**
+   * Whether the node has room to log a vote with its results. A value is loaded once for all who
+   * read it, but each of their votes makes copies of it on its way to the disk.
+   */
+  boolean allowLogging(Ticket ticket, Vote vote, Context context) {
+    return largeRowsOf(ticket).isEmpty()
+        || !vote.showsValues()
+        || context.tryToReserve(Participant.MEMORY, vote.resultBytes());
   }
 
   /** The rows with large values that a task examines. */

@@ -72,7 +72,7 @@ public sealed interface Stored extends Table.Sized {
   record Cast(Vote vote, List<Integer> slots) implements Stored {
     @Override
     public int approximateBytes() {
-      return OVERHEAD_BYTES + vote.resultBytes();
+      return overheadWith(slots) + vote.resultBytes();
     }
   }
 
@@ -80,6 +80,11 @@ public sealed interface Stored extends Table.Sized {
   record Abridged(List<Integer> slots) implements Stored {
     /** As much of the vote as it takes to decide. */
     public static final Vote VOTE = new Vote.Yes(List.of());
+
+    @Override
+    public int approximateBytes() {
+      return overheadWith(slots);
+    }
   }
 
   /**
@@ -92,7 +97,7 @@ public sealed interface Stored extends Table.Sized {
       implements Stored {
     @Override
     public int approximateBytes() {
-      return bytesOf(part);
+      return bytesOf(part) - OVERHEAD_BYTES + overheadWith(slots);
     }
   }
 
@@ -209,6 +214,23 @@ public sealed interface Stored extends Table.Sized {
     }
   }
 
+  /**
+   * Where a {@link Bookmark} stands.
+   *
+   * @param labels the parcel that the child last acknowledged, and those that were sent since
+   * @param next the first row that the child may lack, apart from those that are marked
+   * @param keys how many of the rows before that are keys with values
+   */
+  record CopyProgress(Span slots, int child, List<Handover.Label> labels, Bytes next, long keys)
+      implements Stored {
+    public CopyProgress {
+      labels = List.copyOf(labels);
+    }
+  }
+
+  /** Marks a row that has changed since it was copied, and says what it now weighs. */
+  record Changed(int rowBytes) implements Stored {}
+
   /** The last parcel that the shard has taken from its parent. */
   record Inheritance(Handover.Label taken) implements Stored {}
 
@@ -222,5 +244,10 @@ public sealed interface Stored extends Table.Sized {
       bytes += OVERHEAD_BYTES + op.bytes();
     }
     return bytes;
+  }
+
+  /** The usual guess covers a few slots, but an attempt may have hundreds of parts. */
+  private static int overheadWith(List<Integer> slots) {
+    return Math.max(OVERHEAD_BYTES, Integer.BYTES * slots.size());
   }
 }

@@ -48,6 +48,9 @@ final class Simulation {
   /** How much of it they hold. */
   long heldBytes;
 
+  long mostHeldBytes;
+  long evenShareBytes = Long.MAX_VALUE;
+
   /** The pairs of nodes between which every message is lost. */
   final Set<Set<Integer>> cutLinks = new HashSet<>();
 
@@ -163,9 +166,15 @@ final class Simulation {
     }
 
     @Override
+    public long evenShareOf(String pool) {
+      return evenShareBytes;
+    }
+
+    @Override
     public void nowHolds(String pool, long bytes) {
       heldBytes += bytes - ownBytes;
       ownBytes = bytes;
+      mostHeldBytes = Math.max(mostHeldBytes, heldBytes);
     }
 
     @Override

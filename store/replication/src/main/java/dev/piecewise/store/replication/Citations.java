@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.Reach;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +22,7 @@ final class Citations {
 
   private final TreeMap<Integer, Citation> latest = new TreeMap<>();
 
-  /** The shards that have shown, since this replica started, that they hold their latest. */
+  /** The shards that have shown, since it was last in doubt, that they hold their latest. */
   private final TreeSet<Integer> corroborated = new TreeSet<>();
 
   /** Whether the owner knows of all the others. */
@@ -47,11 +48,16 @@ final class Citations {
   }
 
   /** The shards of those logs that have lost what this one cites. */
-  List<Integer> missingFrom(List<Citation> ends) {
+  List<Integer> missingFrom(List<Reach> ends) {
     return ends.stream()
-        .filter(end -> latest.containsKey(end.shard()) && end.fallsShortOf(latest.get(end.shard())))
-        .map(Citation::shard)
+        .filter(end -> latest.containsKey(end.shard()) && end.lacks(latest.get(end.shard())))
+        .map(Reach::shard)
         .toList();
+  }
+
+  void doubt() {
+    corroborated.clear();
+    asked = false;
   }
 
   void askOnce(Context context) {

@@ -69,7 +69,8 @@ final class Peers {
         : at(node).isUnlisted()
             || at(node).isFenced()
             || at(node).objects()
-            || at(node).awaitsGuests();
+            || at(node).awaitsGuests()
+            || at(node).awaitsElection();
   }
 
   /** If most are, a later leader may have committed on the logs that they lost. */
@@ -115,6 +116,11 @@ final class Peers {
       index = Math.min(index, log.sizes().startOfLast(bytes, peer.matched(), log.commitIndex()));
     }
     return index;
+  }
+
+  /** How much may be written from one beat to the next, so that every repair can end. */
+  long bytesPerBeat() {
+    return all.stream().mapToLong(Peer::bytesPerBeat).min().orElse(Repair.UNLIMITED);
   }
 
   private void add(int node, Context context) {

@@ -50,9 +50,12 @@ public final class Replica implements Machine<Object> {
     this(settings, place, true, OptionalInt.empty());
   }
 
-  /** The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. */
+  /**
+   * The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. A
+   * negative number is no shard's.
+   */
   public Replica(ReplicationSettings settings, long place, int shard) {
-    this(settings, place, true, OptionalInt.of(shard));
+    this(settings, place, true, shard < 0 ? OptionalInt.empty() : OptionalInt.of(shard));
   }
 
   private Replica(ReplicationSettings settings, long place, boolean hasOwner, OptionalInt shard) {
@@ -139,12 +142,12 @@ public final class Replica implements Machine<Object> {
   @Override
   public void start(Context context) {
     log = new StoredLog(place, context.disk());
-    self = new Standing(log, context);
+    self = new Standing(log, shard, context);
     if (!hasOwner) {
       self.becomeListed(new Log.Listed(0, List.of()));
     }
     client = new Delivery(settings, log);
-    election = new Election(settings.timing(), self, log, shard);
+    election = new Election(settings.timing(), self, log);
     restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
       election.start(context);
@@ -218,7 +221,8 @@ public final class Replica implements Machine<Object> {
       case Log.ChangeMembers(long reign, var members, long epoch) when client.isIn(reign) ->
           leader.changeMembers(members, epoch, context);
       case Log.KeepLead(long reign, boolean keep) when client.isIn(reign) -> leader.keepLead(keep);
-      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _, Log.KeepLead _ -> {}
+      case Log.Copied piece when client.isIn(piece.reign()) -> leader.onCopied(piece);
+      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _, Log.KeepLead _, Log.Copied _ -> {}
       case Log.Found(List<Integer> members) -> {
         if (restart == null && log.found(members, context.disk()) && follower == null) {
           election.start(context);

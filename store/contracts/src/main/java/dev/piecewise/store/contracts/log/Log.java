@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.log;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import java.util.List;
 
@@ -126,6 +127,15 @@ public final class Log {
   public record KeepLead(long reign, boolean keep) implements Request {}
 
   /**
+   * Advice, which is not answered: the client has sent a piece of its state to one that was told to
+   * {@link Fetch} it. The log may slow its proposals, so that it can keep what that copy needs.
+   *
+   * @param from is empty for the first piece of a copy, and rises with each that follows
+   * @param position that of the client when it cut the piece
+   */
+  public record Copied(long reign, int copier, Bytes from, long position) implements Request {}
+
+  /**
    * From the owner: the log is new, and these are its founders. All of them must be told the same.
    * A replica that holds anything, or has ever been retired, ignores it.
    */
@@ -198,8 +208,7 @@ public final class Log {
   }
 
   /** From the owner, for a node: does this log depend on more than any of these others has? */
-  public record Canvass(List<Citation> ends, int node, long round)
-      implements Request, AboutCitations {
+  public record Canvass(List<Reach> ends, int node, long round) implements Request, AboutCitations {
     public Canvass {
       ends = List.copyOf(ends);
     }
@@ -247,7 +256,7 @@ public final class Log {
    * The replica could be elected from disks alone, with a log that ends here. It first needs to
    * know that no other log depends on more.
    */
-  public record Resuming(Citation end) implements ToOwner, AboutCitations {}
+  public record Resuming(Reach reach) implements ToOwner, AboutCitations {}
 
   /**
    * The answer to {@link Canvass}: the shards that lack what this replica cites.
