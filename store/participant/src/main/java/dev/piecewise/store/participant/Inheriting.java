@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Span;
+import java.util.Optional;
 
 /**
  * A child's side of a split. It logs each parcel with its label, and looks into none of them. After
@@ -52,7 +53,7 @@ final class Inheriting {
       take(first, context);
     } else if (desk.admission.hasRoomToResolve()) {
       desk.outbox.sendOnceConfirmed(
-          first.parent(), new Handover.Mismatch(first.label(), taken, false));
+          first.parent(), new Handover.Mismatch(first.label(), taken, Optional.empty()));
     }
   }
 
