@@ -531,4 +531,4 @@ The case of B126 left `known-issues/`, since it passes.
 |---|---|
 | `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince` | It also requires `recover` to list the transaction and to name the child's slots |
 | `ReconciliationTest` | The helper `reconcile` is divided in three, so that a test can poll one reconciler under two topologies. It asserts what it did |
-| The trace `repeated-split-copies-attempts-without-rows` | The same run. Four lines show the new fields of `State` |
+| The trace `repeated-split-copies-attempts-without-rows` | A new run with the unchanged patch, since `State` has other fields. It breaks the same promise in the same place; it was not read step by step |

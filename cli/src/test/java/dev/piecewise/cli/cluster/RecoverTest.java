@@ -334,7 +334,7 @@ class RecoverTest {
   /** They are made again in another order, so the next free id is not the right one. */
   @Test
   void splitsThatOnlyTheTablesRememberGetTheirOwnChildren() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=40")) {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=100")) {
       cluster.killAll();
       for (int node : List.of(0, 1, 2)) {
         DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
@@ -352,6 +352,8 @@ class RecoverTest {
         DurabilityTest.copy(backups.resolve("log-" + node), cluster.data(node).resolve("log"));
         cluster.start(node);
       }
+
+      cluster.await("the topology lacks the splits", it -> it.shards().size() == 1);
 
       assertThat(recover(cluster).out()).doesNotContain("had lost slots", "stale copy");
 
