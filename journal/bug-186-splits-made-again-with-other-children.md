@@ -17,7 +17,7 @@ An independent test of the operator's tools found it.
 **Tests.** `RecoverTest.splitsThatOnlyTheTablesRememberGetTheirOwnChildren` and `ForemanTest.aSplitThatIsMadeAgainGetsItsFormerChildIfThatIdIsFree`. In `ReconciliationTest`: `aParentKeepsItsRowsIfItsChildOwnsOtherSlots`,
 `aSplitThatIsMadeAgainIsALossOnlyIfTheChildsTableIsGone` and `aTopologyThatIsOnlyBehindIsNoLoss`. The script that found it ends with all keys, both with swapped and with shifted ids.
 
-**Cost.** `State` and `Mismatch` have other fields, and the directory may store a receipt with the new change.
+**Cost.** `State` and `Mismatch` have other fields, and the directory may store a receipt with the new change. Each generation of lost splits takes `recover` about 15 s.
 
 **Limits.** A split can still meet a namesake's table, if no surviving shard remembers the earlier split, or if another split takes the id first. With other slots, both tables are kept and that split does not end:
 `recover` runs out of time and names the child and its slots. Nothing yet gives such a split another child. With the very same slots, the parent cannot tell that table from the child of a split that it has lost itself, and defers to it.
