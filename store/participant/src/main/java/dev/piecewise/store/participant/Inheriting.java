@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Span;
+import java.util.Optional;
 
 /**
  * A child's side of a split. It logs each parcel with its label, and looks into none of them. After
@@ -22,6 +23,10 @@ final class Inheriting {
     taken = stored.taken();
   }
 
+  long epoch() {
+    return taken.epoch();
+  }
+
   /** A torn table may lack rows of the parcels that it has logged, so no copy can go on from it. */
   void onTorn() {
     taken = new Handover.Label(taken.epoch(), taken.copy(), UNKNOWN_PARCEL, 0);
@@ -33,7 +38,7 @@ final class Inheriting {
     Handover.Label label = check.label();
     if (!label.equals(taken) && !isDue(label)) {
       desk.outbox.sendOnceConfirmed(
-          check.parent(), new Handover.Mismatch(label, taken, desk.estate.ownsAny()));
+          check.parent(), new Handover.Mismatch(label, taken, desk.estate.firstSlots()));
     }
   }
 
@@ -48,7 +53,7 @@ final class Inheriting {
       take(first, context);
     } else if (desk.admission.hasRoomToResolve()) {
       desk.outbox.sendOnceConfirmed(
-          first.parent(), new Handover.Mismatch(first.label(), taken, false));
+          first.parent(), new Handover.Mismatch(first.label(), taken, Optional.empty()));
     }
   }
 
