@@ -307,7 +307,11 @@ final class ForcedRecovery {
 
   private List<SurvivingReplicas> survivorsIn(RecoveryState newest) {
     return SurvivingReplicas.withTheMissed(
-        newest.groups().stream().map(this::survivorsOf).toList(), newest.parents());
+        newest.groups().stream()
+            .map(this::survivorsOf)
+            .filter(it -> !it.isLeftToItsParent(newest.splits(), newest.removed()))
+            .toList(),
+        newest.parents());
   }
 
   private SurvivingReplicas survivorsOf(GroupHosts group) {
@@ -355,10 +359,12 @@ final class ForcedRecovery {
    * every node's topology must say so before the parent leads again.
    */
   private boolean settleSplitOf(SurvivingReplicas shard, RecoveryState newest) {
+    List<Integer> groups = survivorsIn(newest).stream().map(it -> it.group().group()).toList();
     List<OpenSplit> views =
         states.values().stream()
             .flatMap(state -> state.splits().stream())
             .filter(split -> split.parent() == shard.group().group())
+            .filter(split -> groups.contains(split.child()))
             .toList();
     if (views.isEmpty()) {
       return true;

@@ -1,6 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,6 +61,22 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
     return logs.stream().anyMatch(log -> log.uncorroborated().contains(group.group()))
         ? List.of(group.group())
         : best().map(ReplicaLog::uncorroborated).orElse(List.of());
+  }
+
+  /**
+   * Whether this is a child whose founding is being called off, and of which nothing has survived.
+   * It needs no leader: its parent's answer drops it, or makes it a shard like any that is lost.
+   */
+  boolean isLeftToItsParent(List<OpenSplit> splits, List<Integer> removed) {
+    List<Integer> remaining = group.hosts().stream().filter(it -> !removed.contains(it)).toList();
+    return splits.stream().anyMatch(it -> it.child() == group.group() && it.founding())
+        && remaining.size() < group.hosts().size()
+        && nodes().containsAll(remaining)
+        && logs.stream().allMatch(SurvivingReplicas::isBlank);
+  }
+
+  private static boolean isBlank(ReplicaLog log) {
+    return log.lastIndex() == 0 && log.applied() == 0 && log.exactFrom() == 0;
   }
 
   boolean isServing() {

@@ -6,6 +6,7 @@ import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.replication.History;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.List;
 import java.util.Map;
@@ -185,6 +186,24 @@ class SurvivingReplicasTest {
         .filteredOn(SurvivingReplicas::missed)
         .extracting(it -> it.group().group())
         .containsExactly(0, 2, 3);
+  }
+
+  @Test
+  void onlyABlankChildWhoseFoundingHasLostANodeIsLeftToItsParent() {
+    var founding = List.of(new OpenSplit(7, 0, 1, true, false, false, null));
+    var receiving = List.of(new OpenSplit(7, 0, 1, false, false, false, null));
+    var origin = new Origin(0, 0, 0, 0, 0, false);
+    SurvivingReplicas blank = survivors(log(0, 0, origin), log(1, 0, origin));
+    SurvivingReplicas used = survivors(log(0, 0, origin), log(1, 1, origin));
+
+    assertThat(blank.isLeftToItsParent(founding, List.of(2))).isTrue();
+    assertThat(survivors().isLeftToItsParent(founding, OLD)).isTrue();
+    assertThat(used.isLeftToItsParent(founding, List.of(2))).isFalse();
+    assertThat(blank.isLeftToItsParent(receiving, List.of(2))).isFalse();
+    assertThat(blank.isLeftToItsParent(founding, List.of())).isFalse();
+    assertThat(survivors(log(0, 0, origin)).isLeftToItsParent(founding, List.of(2)))
+        .as("node 1 has yet to show its replica")
+        .isFalse();
   }
 
   private static ReplicaLog citing(int shard) {

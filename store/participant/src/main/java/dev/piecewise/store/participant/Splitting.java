@@ -104,7 +104,8 @@ final class Splitting {
     } else if (desk.estate.giftIn(epoch).filter(gift -> !isOrdered(gift, order)).isPresent()) {
       // A topology that went back has used the epoch again. Its next order will have a higher one.
       desk.outbox.sendOnceDurable(order.director(), new Resharding.SplitOff(desk.shard, epoch));
-    } else if (!desk.estate.isClosed(epoch) && desk.estate.giftFrom(order.at()).isPresent()) {
+    } else if (!desk.estate.isClosed(epoch)
+        && desk.estate.giftFrom(order.at()).filter(gift -> mayRepeat(gift, order)).isPresent()) {
       context.mark("repeated a split that the topology lost");
       begin(desk.estate.giftFrom(order.at()).get().slots(), order.child(), epoch, context);
       director = order.director();
@@ -396,6 +397,11 @@ final class Splitting {
 
   private static boolean isOrdered(ShardMap.Range gift, Resharding.Split order) {
     return gift.first() == order.at() && gift.owner().shard() == order.child().shard();
+  }
+
+  /** An unrelated child would begin empty, though the table of the first may have survived. */
+  private static boolean mayRepeat(ShardMap.Range gift, Resharding.Split order) {
+    return isOrdered(gift, order) || order.child().shard() < Resharding.FIRST_UNRELATED_CHILD;
   }
 
   private boolean isUnderWay(long epoch) {

@@ -354,6 +354,23 @@ class ReconciliationTest {
     assertThat(store.reports).as("neither done, nor off so that the child is erased").isEmpty();
   }
 
+  /** An operator asks for the lost split before {@code recover} has made it again. */
+  @Test
+  void aLostSplitIsNotMadeAgainWithAnUnrelatedChild() {
+    splitAndOverwrite();
+    store.reports.clear();
+    var child = new ShardMap.Owner(Resharding.FIRST_UNRELATED_CHILD, List.of(1), 99);
+    var director = SimulatedStore.SELF.as(Resharding.DIRECTOR);
+
+    outside().send(Resharding.at(0, 0), new Resharding.Split(99, UPPER.first(), child, director));
+    pass(1);
+
+    assertThat(store.reports).containsExactly(new Resharding.SplitOff(0, 99));
+    topology = founding.with(orderSplit(UPPER, addReconciler()));
+    assertThat(store.reports).contains(new Resharding.SplitDone(0, 100));
+    assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
+  }
+
   /** Shard 1 is the child, under an epoch that was never used. */
   private ShardMap.Range orderSplit(Span slots, Reconciler reconciler) {
     long epoch = 100;

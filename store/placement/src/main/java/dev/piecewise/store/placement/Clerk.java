@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.placement.Member.Role;
 import dev.piecewise.store.contracts.placement.Outcome;
 import dev.piecewise.store.contracts.placement.Outcome.Reason;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Span;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,11 @@ final class Clerk {
   private record Later() implements Ruling {}
 
   private static final Ruling DONE = new Ended(new Outcome.Done());
+
+  /** No cluster counts its children up to this id. */
+  private static final int FIRST_STAND_IN = 100_000_000;
+
+  private static final int LOTS = 800_000_000;
 
   private final Register register;
   private final Roll roll;
@@ -118,8 +124,21 @@ final class Clerk {
     int child =
         formerChild
             .filter(id -> chart().isFreeForChildOf(parent.id(), id))
-            .orElseGet(() -> chart().nextChildOf(parent.id()));
+            .orElseGet(() -> newChildOf(parent.id(), formerChild.isPresent()));
     return begin(Group.unborn(child, members, new Group.Founding(parent.id(), at)));
+  }
+
+  /**
+   * The child of a lost split may have left a table that nobody remembers. So may one from after an
+   * earlier recovery that is itself forgotten, and so ids are then drawn by lot.
+   */
+  private int newChildOf(int parent, boolean standsIn) {
+    if (!register.mayHaveLostSplits()) {
+      return chart().nextChildOf(parent);
+    }
+    long lot = (register.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L >>> 32;
+    int first = standsIn ? FIRST_STAND_IN : Resharding.FIRST_UNRELATED_CHILD;
+    return chart().nextChildOf(parent, first + (int) (lot % LOTS));
   }
 
   private Ruling move(Group group, List<Integer> to) {

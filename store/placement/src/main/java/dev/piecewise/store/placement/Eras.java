@@ -45,6 +45,11 @@ public record Eras(List<Era> eras) {
     return new Eras(Stream.concat(eras.stream().skip(dropped), Stream.of(era)).toList());
   }
 
+  /** A random number that another history is unlikely to have. */
+  long name() {
+    return eras.isEmpty() ? 0 : eras.getLast().origin().incarnation();
+  }
+
   /** Whether this history is the other one, or has gone on from it. */
   boolean includes(Eras other) {
     return other.eras.isEmpty() || eras.contains(other.eras.getLast());

@@ -108,6 +108,11 @@ final class Register {
     put(new Member(any.id(), epoch, any.addresses(), any.role(), any.presence()));
   }
 
+  /** Whether there has been a recovery, so that the chart may lack splits that were made. */
+  boolean mayHaveLostSplits() {
+    return draft.epoch() >= EPOCHS_SKIPPED || draftEras.eras().stream().anyMatch(Eras.Era::forced);
+  }
+
   /** Stamps the group with the next epoch. */
   void put(Group group) {
     long epoch = draft.epoch() + 1;

@@ -90,6 +90,22 @@ class ForemanTest {
         .contains(new Group.Receiving(1, 9000));
   }
 
+  /** The tables of a lost split's child may have survived, though no shard remembers it. */
+  @Test
+  void afterARecoveryNoNewChildGetsAnIdThatALostSplitMayHaveUsed() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3), List.of(2, 3, 4)));
+    directory.ask(new Change.DeclareLost(List.of(), false));
+
+    directory.ask(new Change.SplitAgain(0, 100, 0));
+    directory.ask(new Change.Split(1, Optional.of(9000)));
+
+    List<Integer> children =
+        directory.chart().groups().stream().map(Group::id).filter(id -> id > 1).toList();
+    assertThat(children).extracting(id -> id % 2).containsExactly(0, 1);
+    assertThat(children.getFirst()).isBetween(100_000_000, Resharding.FIRST_UNRELATED_CHILD - 1);
+    assertThat(children.getLast()).isGreaterThanOrEqualTo(Resharding.FIRST_UNRELATED_CHILD);
+  }
+
   private static Member member(int id) {
     return new Member(
         id,

@@ -85,9 +85,14 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
    * founding shards, so any shard's name says which of those it descends from.
    */
   public int nextChildOf(int parent) {
+    return nextChildOf(parent, parent);
+  }
+
+  /** The first id from this one up that is unused, and fits a child of that shard. */
+  public int nextChildOf(int parent, int least) {
     int step = founders();
     Set<Integer> used = groups.stream().map(Group::id).collect(Collectors.toSet());
-    int child = parent;
+    int child = least + Math.floorMod(parent - least, step);
     while (used.contains(child)) {
       child += step;
     }

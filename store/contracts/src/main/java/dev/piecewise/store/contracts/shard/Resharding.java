@@ -23,6 +23,9 @@ public final class Resharding {
   public static final Interface<Order> SHARD = Interface.of("placed shard", Order.class);
   public static final Interface<Report> DIRECTOR = Interface.of("shard director", Report.class);
 
+  /** A child with this id or a higher one never stands in for the child of a lost split. */
+  public static final int FIRST_UNRELATED_CHILD = 1_000_000_000;
+
   private Resharding() {}
 
   /** The address of a shard's replica on a node. */
@@ -50,7 +53,8 @@ public final class Resharding {
    * can still be called off. Answered by {@link SplitDone} or {@link SplitOff}.
    *
    * <p>It never names the slot of an earlier split that was done, unless the topology has lost that
-   * split. Then the shard hands whatever it still has of those slots to this child instead.
+   * split. Then the shard hands whatever it still has of those slots to this child instead, unless
+   * that is an {@linkplain #FIRST_UNRELATED_CHILD unrelated} one.
    */
   public record Split(long epoch, int at, ShardMap.Owner child, Ref<Report> director)
       implements Order {}

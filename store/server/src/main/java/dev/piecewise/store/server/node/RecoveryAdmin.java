@@ -176,7 +176,7 @@ record RecoveryAdmin(Node node, Chart founding) {
         node.heard(),
         holdersIn(chart),
         chart.groups().stream()
-            .filter(group -> needsLeader(group, chart))
+            .filter(group -> !group.members().isEmpty())
             .map(
                 group ->
                     new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
@@ -202,9 +202,10 @@ record RecoveryAdmin(Node node, Chart founding) {
   }
 
   private Optional<OpenSplit> splitInto(Group child, Chart chart) {
-    if (!needsLeader(child, chart) || !(child.task().orElse(null) instanceof Group.Birth birth)) {
+    if (!(child.task().orElse(null) instanceof Group.Birth birth)) {
       return Optional.empty();
     }
+    boolean isFounding = birth instanceof Group.Founding;
     return Optional.of(
         node.inspect(
                 Shard.at(node.id(), child.id()),
@@ -214,20 +215,15 @@ record RecoveryAdmin(Node node, Chart founding) {
                         birth.parent(),
                         child.id(),
                         child.epoch(),
+                        isFounding,
                         it.servedSlots().filter(slots -> slots.first() == birth.at()).isPresent(),
                         it.awaitsSlots(),
                         it.servedSlots().filter(slots -> slots.first() != birth.at()).orElse(null)))
             .exceptionally(
-                _ -> new OpenSplit(birth.parent(), child.id(), child.epoch(), false, false, null))
+                _ ->
+                    new OpenSplit(
+                        birth.parent(), child.id(), child.epoch(), isFounding, false, false, null))
             .join());
-  }
-
-  /** The directory drops a child that is still being founded if all its nodes are lost. */
-  private static boolean needsLeader(Group group, Chart chart) {
-    boolean isDropped =
-        group.task().orElse(null) instanceof Group.Founding
-            && chart.remaining(group.members()).isEmpty();
-    return !group.members().isEmpty() && !isDropped;
   }
 
   /** A child may have begun to serve its slots before the topology shows it. */

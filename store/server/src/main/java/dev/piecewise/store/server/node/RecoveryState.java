@@ -14,8 +14,8 @@ import java.util.Map;
  * @param removed the nodes that have left the cluster, and that its transport already excludes
  * @param heard the nodes that have lately spoken to this one
  * @param holders the nodes that may be given replicas, the best for the directory first
- * @param groups those that must have a leader, the directory first
- * @param splits those in which the parent has been told to hand its slots over
+ * @param groups those that have members, the directory first
+ * @param splits those that are under way
  * @param parents for each group that came of a split, the shard that was split
  */
 public record RecoveryState(
@@ -30,15 +30,17 @@ public record RecoveryState(
     Map<Integer, Integer> parents) {
 
   /**
-   * A split whose end the topology does not show, and what this node knows of its child. Neither
-   * flag is set unless it leads that child.
+   * A split whose end the topology does not show, and what this node knows of its child. That
+   * neither serves nor waits unless this node leads it.
    *
+   * @param founding whether the topology shows only the founding of the child
    * @param otherSlots null, unless the child has the table of an earlier shard with these slots
    */
   public record OpenSplit(
       int parent,
       int child,
       long epoch,
+      boolean founding,
       boolean childServes,
       boolean childWaits,
       Span otherSlots) {}
