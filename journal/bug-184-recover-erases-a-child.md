@@ -15,3 +15,17 @@ The hosts erased the child, and the split was made again from rows that the pare
 **Tests.** `ForemanTest.aChildThatIsBeingFoundedIsDroppedOnlyOnItsParentsWord` and `ReconciliationTest.aSplitThatIsDoneIsNotCalledOffUnderTheEpochOfItsFounding`. The script that lost 43 of 500 keys now loses none.
 
 **Cost.** A founding with a dead node is rolled back only once its parent has a leader. `CallOff` has one more field.
+
+## A loss that had not happened
+
+**How it showed.** An independent test of this fix killed a node just as a split was asked for, restarted the other two, and ran `recover`. That called the child `EMPTY`, named its slots as `UNKNOWN` and listed 30 transactions as `UNCERTAIN`.
+The split was then rolled back, and nothing had been lost. An operator who mended those transactions by hand would have done harm.
+
+**Cause.** The child had never elected a leader, so its logs were blank, and `recover` took it for a shard that had lost everything.
+
+**Fix.** `recover` neither forces, lists nor waits for a child that is being founded, has a removed member, and has no entry or row on any survivor. The parent's answer drops it, or gives it its slots, and then it is a lost shard like any other.
+This replaces the special case for a child that had lost all its nodes.
+
+**Test.** `SurvivingReplicasTest.onlyABlankChildWhoseFoundingHasLostANodeIsLeftToItsParent`. The script that listed 30 transactions now lists none, and the first script still loses no key.
+
+**Cost.** A node's answer to `recover` has one more field.

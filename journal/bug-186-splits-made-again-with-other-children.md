@@ -19,5 +19,20 @@ An independent test of the operator's tools found it.
 
 **Cost.** `State` and `Mismatch` have other fields, and the directory may store a receipt with the new change. Each generation of lost splits takes `recover` about 15 s.
 
-**Limits.** A split can still meet a namesake's table, if no surviving shard remembers the earlier split, or if another split takes the id first. With other slots, both tables are kept and that split does not end:
-`recover` runs out of time and names the child and its slots. Nothing yet gives such a split another child. With the very same slots, the parent cannot tell that table from the child of a split that it has lost itself, and defers to it.
+## A split that nobody remembers
+
+**How it showed.** The first fix left a case open, which a script then showed on three nodes. Every log was lost after a split, when the child had saved its table and the parent had not.
+`recover` knew of no split, and the parent took new writes. The next `split` got the same id, and did not end. With the same slots, a second `recover` made the parent defer to the old table, and 252 of 500 confirmed writes were lost. With other slots, the split never ended.
+
+**Cause.** The directory took an id for unused if its topology lacked it. That is false once the topology may have gone back.
+
+**Fix.** After a recovery, the directory draws each new child's id by lot from 800 million, far above any that is reached by counting. Only `SplitAgain` gets a former id. A higher counter would not do, since the next loss can take the counter too.
+An operator's split may now reach a parent that remembers the lost one before `recover` has made that again. The parent calls it off, since its child would begin empty. It tells such a child by its id (`Resharding.FIRST_UNRELATED_CHILD`).
+
+**Tests.** `ForemanTest.afterARecoveryNoNewChildGetsAnIdThatALostSplitMayHaveUsed` and `ReconciliationTest.aLostSplitIsNotMadeAgainWithAnUnrelatedChild`.
+The script now ends both splits with all keys, and so does one that loses every log twice.
+
+**Cost.** Once `recover` has been run, even on a healthy cluster, new children have ids of nine or ten digits. No format changes.
+
+**Limits.** The forgotten child's table is neither used nor deleted. Its writes are among those that `recover` gives up, in the slots that it names as `UNKNOWN`.
+A drawn id equals that of a given forgotten child with a chance of at most the founding number of shards in 800 million.
