@@ -136,7 +136,7 @@ final class Clerk {
     if (!register.mayHaveLostSplits()) {
       return chart().nextChildOf(parent);
     }
-    long lot = (register.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L >>> 32;
+    long lot = ((register.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L) >>> 32;
     int first = standsIn ? FIRST_STAND_IN : Resharding.FIRST_UNRELATED_CHILD;
     return chart().nextChildOf(parent, first + (int) (lot % LOTS));
   }
