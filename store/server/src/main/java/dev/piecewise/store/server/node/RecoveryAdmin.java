@@ -182,7 +182,7 @@ record RecoveryAdmin(Node node, Chart founding) {
                     new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
-        chart.groups().stream().flatMap(group -> splitInto(group, chart).stream()).toList(),
+        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList(),
         parentsIn(chart));
   }
 
@@ -201,7 +201,7 @@ record RecoveryAdmin(Node node, Chart founding) {
     return parents;
   }
 
-  private Optional<OpenSplit> splitInto(Group child, Chart chart) {
+  private Optional<OpenSplit> splitInto(Group child) {
     if (!(child.task().orElse(null) instanceof Group.Birth birth)) {
       return Optional.empty();
     }
