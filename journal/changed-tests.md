@@ -549,7 +549,7 @@ The other test files that changed with B23 and B183 to B185 lost no line.
 
 `ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` put one shard's disks back while the other ran, and expected it to serve. That was [B23](bug-23-copies-of-running-nodes.md) itself.
 It now waits until the shard has stopped, and gives the one order that an interrupted `recover` would have given. All its earlier assertions follow unchanged.
-The patch `split-ordered-before-the-child-runs` removes the same condition as before, in its new place.
+The patch `split-ordered-before-the-child-runs` removes the same condition as before, in its new place. So do `move-ordered-before-hosts-are-ready` and `child-dropped-after-the-order` plant the same bugs, with their schedules unchanged.
 ## B186 and B187
 
 | Test | Change |
