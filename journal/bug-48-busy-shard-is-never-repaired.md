@@ -45,3 +45,5 @@ The repair had never ended, and now ended after 96 s, with 6.3 MiB/s of writes o
 **Cost.** One whole copy is still wasted. During the next, the shard writes about half of its node's heap in all, or less if other shards hold the pool, and writes wait for heartbeats, which are half a second apart. Under more load than that they queue, and
 may time out or be refused, and transactions hold their keys on other shards meanwhile. A very slow copier that does make progress slows the shard for as long as it needs. What a leader has learnt ends with its reign,
 so such a repair needs one leader to last for two copies. `Log.Copied` is a new type, but is neither stored nor sent to another node.
+
+An independent test reached the throttle twice under faults. Both repairs ended, and no answer was wrong. Reads on the slowed shard waited too: up to 1 s beside values of 64 KiB, and up to 4.7 s beside values of 1 MiB.

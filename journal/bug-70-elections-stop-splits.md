@@ -42,3 +42,7 @@ With the known issue's script, which paused each leader of a shard with 120 MB t
 
 **Cost.** A split that has lost a leader waits for one more commit for each parcel, and writes a mark for each change to a row that it has copied. The first leader's work is still lost. A reign must be long enough for the order to arrive,
 and the last one for some twenty parcels. There are two new stored types, `CopyProgress` and `Changed`, and a new peer message, `Resume`. A version without them must not lead a shard that has a bookmark, since it would write no marks.
+
+An independent test of the bookmark ran 82 splits under faults against an exact model, with 150 resumed copies, and found no wrong answer. But with syncs of 170 ms a resumed copy was given up again and again under load,
+since the small backlog that holds writes back near its end also counted as a reason to give up. It no longer does, and holds nothing back while the child is silent (`BookmarkTest.aResumedCopyIsNotGivenUpForOneSlowCommitOfTheChild`).
+Folders are now in format 7, since an older leader would write no marks.

@@ -104,11 +104,12 @@ final class Copy {
 
   /** Whether new writes have to wait, or the copy would never catch up with them. */
   boolean isBehind() {
-    // What a leader leaves unsent, the next finds marked. That must be less than it has sent.
-    if (resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.parcelBytes()) {
-      return true;
-    }
     return backlogBytes > limits.backlogBytes() || chases > limits.chases();
+  }
+
+  /** What a leader leaves unsent, the next finds marked. That must be less than it has sent. */
+  boolean leavesManyMarks() {
+    return resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.parcelBytes();
   }
 
   /** Whether the changes would fit one parcel, with those that are yet to be committed. */

@@ -93,7 +93,7 @@ final class Splitting {
 
   /** Whether the copy cannot keep up, so that new writes should be turned away for now. */
   boolean isBehind() {
-    return copy != null && copy.isBehind();
+    return copy != null && (copy.isBehind() || (copy.leavesManyMarks() && !courier.hasLostTouch()));
   }
 
   void take(Resharding.Split order, Context context) {

@@ -124,6 +124,23 @@ class BookmarkTest {
     assertThat(store.reports).noneMatch(Resharding.SplitOff.class::isInstance);
   }
 
+  @Test
+  void aResumedCopyIsNotGivenUpForOneSlowCommitOfTheChild() {
+    copyUnderASecondLeader();
+    elect(0);
+    work(300);
+    store.repeatSplit();
+    while (!(parent.rows.get(RowKeys.COPY_PROGRESS) instanceof Stored.CopyProgress progress
+        && progress.next().equals(RowKeys.MARKS.from()))) {
+      assertThat(given == null).as("the copy is under way").isTrue();
+      work(1);
+    }
+    child().pauseMicros = 150_000;
+    work(200);
+
+    assertThat(store.simulation.marked("gave up a copy")).isZero();
+  }
+
   private void copyUnderASecondLeader() {
     store.split(UPPER.first());
     work(100);
