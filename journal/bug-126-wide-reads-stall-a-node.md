@@ -54,3 +54,9 @@ On a single core they kept the node busy for about 35 s more, during which most 
 - `ClientSocketTest.onlySmallRequestsAreParsedWhileAClosedClientStillHoldsTheMemory`.
 - In the participant's `SharedMemoryTest`, `leadersLogNoMoreOfWhatTheyReadThanTheNodeHasRoomFor` and `andLeadersThatKeepToTheirSharesServeThemAll`.
 - In the coordinator's `SharedMemoryTest`, `theWaitingRequestsOfAClientThatHasGoneAreRefusedAndNoOthers`, and `FrontDoorTest.theStoreIsToldOfAClientThatHasGoneButNotOfOneThatHasFinishedSending`.
+
+**Review, and what remains.** An independent test ran eleven crowds on heaps of 256 to 512 MiB. No node died, and no answer was wrong. But the stall remains: with the standard heap and 256 shards, `SET`s still waited over 5 s for 66 to 70 s after the readers had gone,
+as they did before this fix. So they did with values of one byte. The likely cause is the first requests that are described above, in queues that are bounded by weight and not by time. To bound them by time is the fix left to try.
+`known-issues/run B126` runs [wide-reads-stall-a-node.py](../known-issues/scripts/wide-reads-stall-a-node.py), which is expected to fail. It now goes on asking after a first answer, which can come by luck.
+
+The same test found one more cost. Values that a vote logs now count twice against the pool, up to 64 KiB for each shard. With a heap of 512 MiB, a transaction that examined 71 MiB and returned 15 MiB of that is now always refused.
