@@ -1,6 +1,6 @@
 # B126: reads across many shards stall a node long after their clients have gone
 
-This bug is fixed, in two rounds. An independent review found it. It shows at faa236d too.
+This bug is partly fixed: the heap is no longer exhausted, but the stall remains. An independent review found it. It shows at faa236d too.
 
 **How it shows.** For 15 s, 400 clients pipeline `MGET`s of 96 values of 16,000 bytes, one on each shard of a single node, and then leave. The node did not answer a `SET` of another key in the next 33 s.
 Under a like load it served a read again after about 80 s. We saw no wrong answer and no crash, but `docs/wire.md` allows only a delay of a few seconds. With values of one byte and 200 clients there was no delay.
