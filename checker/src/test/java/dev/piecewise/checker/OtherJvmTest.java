@@ -14,14 +14,18 @@ import dev.piecewise.checker.drive.Library;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -267,6 +271,242 @@ class OtherJvmTest {
     assertRefused(driving(Chooser::new), OPTIONS, "pick " + ORDER);
     assertRefused(driving(NamedPeers::new), OPTIONS, "Peers.start " + ORDER);
     assertThat(driving(Peers::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final AtomicBoolean CODEC_WAS_LOADED = new AtomicBoolean();
+
+  static final class Codec {
+    static final Object NATIVE = load();
+
+    static Object load() {
+      CODEC_WAS_LOADED.set(true);
+      throw new UnsatisfiedLinkError("no codec");
+    }
+  }
+
+  static final class Plain implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, host.node() < 0 ? Codec.NATIVE : "plain");
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void toReadALibraryRunsNoneOfIt() {
+    assertThat(driving(Plain::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(CODEC_WAS_LOADED).isFalse();
+  }
+
+  static final class Broken {
+    static final Object NUMBER = Integer.valueOf("none");
+  }
+
+  static final class AvoidsTheBroken extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = message == null ? Broken.NUMBER : "plain";
+    }
+  }
+
+  @Test
+  void anInitializerThatFailsAndIsNotNeededDoesNoHarm() {
+    assertThat(looking(AvoidsTheBroken::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class PeersByName extends Peers {
+    PeersByName() {
+      peers.add(NamedPeer.valueOf("ANN"));
+    }
+  }
+
+  static final class PeersByClass extends Peers {
+    PeersByClass() {
+      peers.addAll(EnumSet.allOf(NamedPeer.class));
+    }
+  }
+
+  @Test
+  void anEnumCountsHoweverALibraryGetsItsConstants() {
+    assertRefused(driving(PeersByName::new), OPTIONS, "Peers.start " + ORDER);
+    assertRefused(driving(PeersByClass::new), OPTIONS, "Peers.start " + ORDER);
+  }
+
+  static class Defaults {
+    static final Set<String> ALL = Set.of("ann", "bob");
+  }
+
+  static final class Heir extends Defaults implements Driver {
+    static final Object GREETING = "hello";
+
+    @Override
+    public Node start(Host host) {
+      host.send(0, GREETING + ALL.iterator().next());
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void aConstantThatALibraryInheritsIsFollowed() {
+    assertRefused(driving(Heir::new), OPTIONS, "Heir.start " + ORDER);
+  }
+
+  static class Sender implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, new Names(Set.of("ann", "bob")));
+      return (_, _) -> {};
+    }
+  }
+
+  static final class Describer extends Sender {
+    @Override
+    public String describe(Object message) {
+      return "names";
+    }
+  }
+
+  static final class Quoter extends Sender {
+    @Override
+    public String describe(Object message) {
+      return "'" + super.describe(message) + "'";
+    }
+  }
+
+  @Test
+  void aMessageIsPrintedUnlessItsDriverDescribesIt() {
+    assertRefused(driving(Sender::new), OPTIONS, "Names.toString " + ORDER);
+    assertRefused(driving(Quoter::new), OPTIONS, "Names.toString " + ORDER);
+    assertThat(driving(Describer::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class Drawn {
+    static final int JITTER = new Random().nextInt(2);
+  }
+
+  static final class Booted {
+    static final long AT = System.currentTimeMillis();
+  }
+
+  static final class Jitters extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Drawn.JITTER;
+    }
+  }
+
+  static final class Ages extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Booted.AT;
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aConstantThatIsDrawnAnewInEachJvmIsRefused() {
+    return refused(List.of(Jitters::new, Ages::new), "for a static initializer");
+  }
+
+  static final class Jittery implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, Drawn.JITTER);
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void soIsOneInALibrary() {
+    assertRefused(driving(Jittery::new), OPTIONS, "calls Random.<init> for a static initializer");
+  }
+
+  static final class Token {}
+
+  static final class PrintsAToken extends Looker {
+    static final Token TOKEN = new Token();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "" + TOKEN;
+    }
+  }
+
+  static final class PrintsAnArray extends Looker {
+    static final byte[] BYTES = {1};
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "" + BYTES;
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aTextThatHoldsAnIdentityHashIsRefused() {
+    return refused(List.of(PrintsAToken::new, PrintsAnArray::new), "prints an identity hash");
+  }
+
+  static final class Asserter extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new AssertionError(new Names(Set.of("ann", "bob"))).getMessage().length();
+    }
+  }
+
+  record Roll(Set<String> all) implements Supplier<String> {
+    @Override
+    public String get() {
+      return "roll";
+    }
+  }
+
+  static final class PrintsASupplier extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Supplier<String> roll = new Roll(Set.of("ann", "bob"));
+      seen = ("" + roll).length();
+    }
+  }
+
+  @Test
+  void aRecordIsPrintedByAnAssertionOrAsAnInterfaceOfTheJdk() {
+    assertRefused(looking(Asserter::new), OPTIONS, "Names.toString " + ORDER);
+    assertRefused(looking(PrintsASupplier::new), OPTIONS, "Roll.toString " + ORDER);
+  }
+
+  static final class FirstGroup extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Pattern.compile("(?<ann>a)(?<bob>b)").namedGroups().keySet().iterator().next();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aSetThatTheJdkHandsOutHasNoOrder() {
+    return refused(List.of(FirstGroup::new), ORDER);
+  }
+
+  static final class HashesAfterOtherArrays extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      int[] counts = {1};
+      String text = "%s".formatted(Name.ANN);
+      seen = Objects.hash(text, counts[0]);
+    }
+  }
+
+  static final class HashesAroundAnotherArray extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Objects.hash(Name.ANN, "%s".formatted(1));
+    }
+  }
+
+  @Test
+  void aHashCodeIsJudgedByItsOwnArguments() {
+    assertThat(looking(HashesAfterOtherArrays::new).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+    assertThat(Fixtures.violationOf(looking(HashesAroundAnotherArray::new), OPTIONS).promise())
+        .contains("may differ between JVMs");
   }
 
   private static Check driving(Supplier<Driver> driver) {

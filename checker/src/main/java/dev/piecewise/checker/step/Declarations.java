@@ -47,6 +47,10 @@ final class Declarations {
   private static final Pattern HOLDS_NO_RECORD =
       Pattern.compile("java/lang/(StringBuilder|Class|Enum|Throwable|\\w*Exception)");
 
+  /** Any other type of the JDK may be a record that implements it. */
+  private static final Pattern PRINTS_ITS_PARTS =
+      Pattern.compile("java/util/[\\w/$]*(List|Set|Map|Collection|Queue|Deque|Optional|Entry)");
+
   private static final Pattern HASHES_ITS_PARTS =
       Pattern.compile("java/util/(List|Optional|Map\\$Entry|(Sorted|Navigable|Tree)?(Set|Map))");
 
@@ -56,6 +60,7 @@ final class Declarations {
 
   private static final Pattern MAY_BE_ANYTHING =
       Pattern.compile("java/(lang/(Object|Cloneable)|io/Serializable)");
+  static final String DESCRIBE = "describe(Ljava/lang/Object;)Ljava/lang/String;";
   static final Signature ANYTHING = Signature.parseFrom("Ljava/lang/Object;");
 
   private final Function<String, Optional<ClassModel>> classes;
@@ -155,6 +160,7 @@ final class Declarations {
       return !HOLDS_NO_RECORD.matcher(name).matches()
           && !HASHES_ALIKE.matcher(name).matches()
           && (argumentsOf(type).isEmpty()
+              || !PRINTS_ITS_PARTS.matcher(name).matches()
               || argumentsOf(type).stream().anyMatch(each -> mayShow(each, record, tried)));
     } else if (name.equals(record) || !tried.add(name)) {
       return name.equals(record);
@@ -180,6 +186,38 @@ final class Declarations {
               .filter(parent -> !parent.equals(ANYTHING));
     }
     return parts.anyMatch(each -> mayShow(each, record, tried));
+  }
+
+  /** Whether it is a driver that leaves the text of a message to its {@code toString}. */
+  boolean inheritsDescribe(String name) {
+    return isKindOf(name, "dev/piecewise/checker/drive/Driver") && !describes(name);
+  }
+
+  private boolean describes(String name) {
+    return classes.apply(name).stream()
+        .anyMatch(
+            type ->
+                type.methods().stream().anyMatch(it -> DESCRIBE.equals(it.methodName() + "" + it.methodType()))
+                    || parentsOf(type).anyMatch(this::describes));
+  }
+
+  /** Whether it is an array, or a class with the text and the hash code of {@code Object}. */
+  boolean printsIdentity(Signature type) {
+    return type instanceof Signature.ArrayTypeSig
+        || (type instanceof ClassTypeSig named
+            && classes
+                .apply(nameOf(named))
+                .filter(it -> !it.flags().has(AccessFlag.ABSTRACT) && inheritsIdentity(it))
+                .isPresent());
+  }
+
+  private boolean inheritsIdentity(ClassModel type) {
+    String parent = type.superclass().orElseThrow().asInternalName();
+    return type.methods().stream()
+            .map(method -> method.methodName() + "" + method.methodType())
+            .noneMatch(each -> each.startsWith("toString()") || each.startsWith("hashCode()"))
+        && (parent.equals("java/lang/Object")
+            || classes.apply(parent).filter(this::inheritsIdentity).isPresent());
   }
 
   /** Whether equal values of this type have one hash code in every JVM. */

@@ -13,9 +13,11 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
@@ -45,7 +47,7 @@ import java.util.stream.Stream;
  * {@link Program}.
  */
 final class Impurity {
-  private static final Pattern FORBIDDEN =
+  private static final Pattern DRAWS =
       Pattern.compile(
           String.join(
               "|",
@@ -55,8 +57,10 @@ final class Impurity {
               "java/util/Collections\\.shuffle\\(Ljava/util/List;\\)V",
               "java/lang/(Strict)?Math\\.random\\(.*",
               "java/util/UUID\\.randomUUID\\(.*",
-              "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*",
-              "java/lang/Thread\\.(start\\w*|of\\w+|currentThread)\\(.*"));
+              "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*"));
+
+  private static final Pattern FORBIDDEN =
+      Pattern.compile(DRAWS + "|java/lang/Thread\\.(start\\w*|of\\w+|currentThread)\\(.*");
 
   /** The scan cannot tell what these reach. */
   private static final Pattern REFLECTS =
@@ -113,13 +117,14 @@ final class Impurity {
 
   private final List<ClassLoader> loaders;
   private final Set<MethodModel> reached = new LinkedHashSet<>();
-  private final Map<String, Optional<ClassModel>> classes = new HashMap<>();
+  private final Map<String, Optional<ClassModel>> classes;
   private final Set<Call> seen = new LinkedHashSet<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
 
   private Impurity(Program program, boolean whole) {
     this.program = program;
     this.whole = whole;
+    classes = new HashMap<>();
     // Sorted, so that the same finding comes first in every JVM.
     List<Class<?>> roots =
         program.roots().stream().sorted(Comparator.comparing(Class::getName)).toList();
@@ -130,6 +135,16 @@ final class Impurity {
           .filter(seen::add)
           .forEach(waiting::add);
     }
+  }
+
+  /** Starts from the static initializers that another has read. */
+  private Impurity(Impurity read) {
+    program = read.program;
+    whole = false;
+    classes = read.classes;
+    loaders = read.loaders;
+    read.seen.stream().filter(call -> call.name.equals("<clinit>")).forEach(seen::add);
+    waiting.addAll(seen);
   }
 
   /**
@@ -210,8 +225,17 @@ final class Impurity {
       }
     } while (addInitializers());
     var declarations = new Declarations(this::classOf, program.driven() ? made() : null);
-    return Optional.ofNullable(
-        new UnorderedFlow(this::loaderOf, List.copyOf(reached), declarations).search(given));
+    // A library's classes are not initialized, nor their fields looked at: its search is running.
+    var flow =
+        new UnorderedFlow(
+            program.driven() ? null : this::loaderOf,
+            List.copyOf(reached),
+            declarations,
+            program.roots().stream().map(Impurity::nameOf).anyMatch(declarations::inheritsDescribe));
+    return new Impurity(this)
+        .follow(DRAWS)
+        .map(call -> call + " for a static initializer")
+        .or(() -> Optional.ofNullable(flow.search(given)));
   }
 
   /** Where the code finds the value of a field. What a lambda holds is an argument of its body. */
@@ -278,14 +302,32 @@ final class Impurity {
   private boolean addInitializers() {
     reached.stream()
         .flatMap(method -> method.code().orElseThrow().elementStream())
-        .flatMap(
-            element ->
-                element instanceof FieldInstruction field && field.opcode() == Opcode.GETSTATIC
-                    ? Stream.of(new Call(field.owner().asInternalName(), "<clinit>", "()V"))
-                    : null)
+        .flatMap(this::initializedBy)
+        .distinct()
+        .flatMap(this::withAncestors)
+        .map(owner -> new Call(owner, "<clinit>", "()V"))
         .filter(seen::add)
         .forEach(waiting::add);
     return !waiting.isEmpty();
+  }
+
+  /**
+   * In a library every initializer that may run counts, for what it constructs and stores. An enum
+   * yields its constants to whoever names its class.
+   */
+  private Stream<String> initializedBy(CodeElement element) {
+    return switch (element) {
+      case FieldInstruction field when field.opcode() == Opcode.GETSTATIC || program.driven() ->
+          Stream.of(field.owner().asInternalName());
+      case ConstantInstruction constant
+          when program.driven() && constant.constantValue() instanceof ClassDesc type ->
+          Stream.of(Declarations.nameOf(type));
+      default -> program.driven() ? callsOf(element).map(Call::owner) : Stream.empty();
+    };
+  }
+
+  private Stream<String> withAncestors(String owner) {
+    return Stream.concat(Stream.of(owner), parentsOf(owner).flatMap(this::withAncestors));
   }
 
   /**

@@ -112,8 +112,8 @@ public record Program(Set<Class<?>> roots, Map<Field, Boolean> held, boolean dri
     }
     if (finding.isPresent()) {
       throw new CompositionError(
-          "The code of %s is not deterministic: %s. Use a list, or a set or map that is sorted"
-              + " from the start.",
+          "The code of %s is not deterministic: %s. Where order can show, use a list, or a set or"
+              + " map that is sorted from the start. docs/soundness.md tells what else is refused.",
           owner, finding.get());
     }
   }

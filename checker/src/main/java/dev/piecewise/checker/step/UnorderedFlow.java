@@ -28,6 +28,7 @@ import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StackInstruction;
@@ -74,6 +75,11 @@ final class UnorderedFlow {
               "java/util/(Set|Map)\\.(copyOf|ofEntries)\\(.*",
               "java/util/IdentityHashMap\\.<init>.*",
               "java/util/stream/Collectors\\.toUnmodifiable(Set|Map)\\(.*"));
+
+  /** The JDK promises no order for a set or map that comes from elsewhere than a collection. */
+  private static final Pattern HANDS_OUT =
+      Pattern.compile(
+          "java/(?!util/(concurrent/)?(\\w*(Set|Map)|Collections|Hashtable|Properties)\\.).*\\)Ljava/util/(Set|Map);");
 
   /** These have one order in every JVM unless their keys hash by identity, as enums do. */
   private static final Pattern HASHES =
@@ -183,7 +189,10 @@ final class UnorderedFlow {
 
   record Parameter(String method, int slot) {}
 
+  /** Null if only the code tells what static fields hold. */
   private final Function<String, ClassLoader> loaders;
+
+  private final boolean printsMessages;
   private final List<MethodModel> methods;
   private final Declarations declarations;
   private final Set<String> signatures = new HashSet<>();
@@ -206,15 +215,19 @@ final class UnorderedFlow {
   /** The types of what this method has stored in arrays so far. */
   private final List<Supplier<Signature>> storedInArrays = new ArrayList<>();
 
+  /** How many arrays this method has made, and not given straight to a call. */
+  private int openArrays;
+
   private CodeElement previous;
-  private String unsteadyHash;
+  private String unsteady;
   private int highestSlot;
   private int deepestMark;
   private Mark exposed;
   private boolean changed;
 
   UnorderedFlow(
-      Function<String, ClassLoader> loaders, List<MethodModel> methods, Declarations declarations) {
+      Function<String, ClassLoader> loaders, List<MethodModel> methods, Declarations declarations, boolean printsMessages) {
+    this.printsMessages = printsMessages;
     this.declarations = declarations;
     this.methods = methods;
     this.loaders = loaders;
@@ -239,8 +252,8 @@ final class UnorderedFlow {
         follow(method, bodies.get(at));
         if (exposed != null) {
           return nameOf(method) + " can see the order of " + exposed.origin;
-        } else if (unsteadyHash != null) {
-          return nameOf(method) + " calls " + unsteadyHash + ", which may differ between JVMs";
+        } else if (unsteady != null) {
+          return nameOf(method) + " " + unsteady + ", which may differ between JVMs";
         }
       }
     } while (changed);
@@ -252,6 +265,7 @@ final class UnorderedFlow {
     declared.clear();
     erased.clear();
     storedInArrays.clear();
+    openArrays = 0;
     for (int slot = 0; slot <= slotsOf(method.methodTypeSymbol()); slot++) {
       variables.put(slot, marks.get(new Parameter(signatureOf(method), slot)));
     }
@@ -278,14 +292,31 @@ final class UnorderedFlow {
       }
       handlers.forEach(this::carryVariablesTo);
       Supplier<Signature> pushed = typePushedBy(element);
-      if (element instanceof ArrayStoreInstruction) {
+      if (storesReference(element)) {
         storedInArrays.add(typeAt(0));
       }
       step(method, element);
+      countArrays(element);
       if (pushed != null && !stack.isEmpty()) {
         types.put(stack.size() - 1, pushed);
       }
       previous = element instanceof Instruction ? element : previous;
+    }
+  }
+
+  private static boolean storesReference(CodeElement element) {
+    return element instanceof ArrayStoreInstruction store && store.opcode() == Opcode.AASTORE;
+  }
+
+  /** What was stored is forgotten once no array can still be being filled for a call. */
+  private void countArrays(CodeElement element) {
+    if (element instanceof NewReferenceArrayInstruction) {
+      openArrays++;
+    } else if (storesReference(previous)
+        && element instanceof InvokeInstruction call
+        && slotsOf(call) > 0
+        && --openArrays == 0) {
+      storedInArrays.clear();
     }
   }
 
@@ -309,6 +340,10 @@ final class UnorderedFlow {
                   .field(it.owner().asInternalName(), it.name().stringValue())
                   .map(Declarations::typeOf)
                   .orElseGet(() -> Signature.of(it.typeSymbol()));
+      case InvokeDynamicInstruction it when !it.typeSymbol().returnType().isPrimitive() ->
+          () -> Signature.of(it.typeSymbol().returnType());
+      case InvokeInstruction it when it.name().equalsString("<init>") ->
+          () -> Signature.of(it.owner().asSymbol());
       case InvokeInstruction it when !it.typeSymbol().returnType().isPrimitive() -> {
         Supplier<Signature> first =
             slotsOf(it) == 0 ? () -> Declarations.ANYTHING : typeAt(slotsOf(it) - 1);
@@ -343,29 +378,43 @@ final class UnorderedFlow {
       MethodModel caller, String owner, String signature, Supplier<Signature> last) {
     String callee = owner + "." + signature;
     // What Machine itself prints is only the text of a failure.
-    if (PRINTS.matcher(signature).matches()
+    if (prints(owner, signature)
         && !caller
             .parent()
             .orElseThrow()
             .thisClass()
             .name()
-            .equalsString("dev/piecewise/machine/Machine")
-        && (owner.startsWith("java/") || signature.startsWith("toString()"))) {
+            .equalsString("dev/piecewise/machine/Machine")) {
       Signature type =
           signature.contains("()") || signature.contains(ANY + ")")
               ? last.get()
               : Declarations.ANYTHING;
       boolean byOwner = signature.contains("()") && type.equals(Declarations.ANYTHING);
-      changed |=
-          printed.addAll(partsOf(signature, byOwner ? Signature.ClassTypeSig.of(owner) : type));
+      List<Signature> parts = partsOf(signature, byOwner ? Signature.ClassTypeSig.of(owner) : type);
+      changed |= printed.addAll(parts);
+      if (!signature.startsWith("deep") && parts.stream().anyMatch(declarations::printsIdentity)) {
+        unsteady = "prints an identity hash";
+      }
     }
     if (signature.startsWith("identityHashCode(")
         || (signature.contains("ash")
             && HASH_CODE.matcher(callee).matches()
             && !signatureOf(caller).equals("hashCode()I")
             && !hashesAlike(owner, signature, last.get()))) {
-      unsteadyHash = callee.replaceAll("\\(.*", "").replaceAll(".*/", "");
+      unsteady = "calls " + callee.replaceAll("\\(.*", "").replaceAll(".*/", "");
     }
+  }
+
+  private boolean prints(String owner, String signature) {
+    return switch (owner) {
+      case "java/lang/AssertionError" -> signature.equals("<init>(" + ANY + ")V");
+      case "dev/piecewise/checker/drive/Host" -> printsMessages && signature.startsWith("send(");
+      default ->
+          signature.equals(Declarations.DESCRIBE)
+              ? declarations.inheritsDescribe(owner)
+              : PRINTS.matcher(signature).matches()
+                  && (owner.startsWith("java/") || signature.startsWith("toString()"));
+    };
   }
 
   private boolean hashesAlike(String owner, String signature, Signature last) {
@@ -377,7 +426,7 @@ final class UnorderedFlow {
   private List<Signature> partsOf(String signature, Signature last) {
     if (!signature.contains("[")) {
       return List.of(last);
-    } else if (previous instanceof ArrayStoreInstruction) {
+    } else if (storesReference(previous)) {
       return storedInArrays.stream().map(Supplier::get).toList();
     }
     return List.of(
@@ -490,7 +539,7 @@ final class UnorderedFlow {
     }
     if (access.opcode() == Opcode.GETFIELD) {
       pop(1);
-    } else if (field.isPresent() && constantsRead.add(place)) {
+    } else if (loaders != null && field.isPresent() && constantsRead.add(place)) {
       markConstant(access, place);
     }
     push(kind, seenAs(field.map(Declarations::typeOf).orElse(null), marks.get(place)));
@@ -593,6 +642,9 @@ final class UnorderedFlow {
     } else if (mayMake && HASHES.matcher(callee).matches() && (any == null || any.hashed)) {
       boolean nested = any != null && (any.nested || owner.endsWith("Collectors"));
       return new Mark("a hash set or map that " + nameOf(caller) + " makes", nested, true);
+    } else if (signature.contains(")Ljava/util/") && HANDS_OUT.matcher(callee).matches()) {
+      expose(any);
+      return new Mark("a set or map that " + nameOf(caller) + " gets from the JDK", false);
     } else if (any == null) {
       return marks.get(signature);
     } else if (!owner.startsWith("java/") && signatures.contains(signature)) {
@@ -743,10 +795,13 @@ final class UnorderedFlow {
               .filter(each -> read.name().equalsString(each.getName()))
               .findFirst()
               .orElse(null);
-      // A library's loader may have put another class in the place of the one that was read.
       return field != null && field.trySetAccessible() ? field.get(null) : null;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
+    } catch (VirtualMachineError e) {
+      throw e;
+    } catch (Error _) {
+      return null; // Its initializer fails, so no code gets a value from it.
     }
   }
 
