@@ -550,3 +550,10 @@ The other test files that changed with B23 and B183 to B185 lost no line.
 `ShardReconciliationTest.keysThatARolledBackShardKeepsLockedAreFreedAndTheGuessIsListed` put one shard's disks back while the other ran, and expected it to serve. That was [B23](bug-23-copies-of-running-nodes.md) itself.
 It now waits until the shard has stopped, and gives the one order that an interrupted `recover` would have given. All its earlier assertions follow unchanged.
 The patch `split-ordered-before-the-child-runs` removes the same condition as before, in its new place.
+## B186 and B187
+
+| Test | Change |
+|---|---|
+| `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince` | It also requires `recover` to list the transaction and to name the child's slots |
+| `ReconciliationTest` | The helper `reconcile` is divided in three, so that a test can poll one reconciler under two topologies. It asserts what it did |
+| The trace `repeated-split-copies-attempts-without-rows` | A new run with the unchanged patch, since `State` has other fields. It breaks the same promise in the same place; it was not read step by step |
