@@ -21,6 +21,9 @@ Under `--all` the code is hashed beside the reading, and is awaited only for a v
 
 **Cost.** A time that is shorter than twice the reading leaves the searches less than it did, and one that is shorter than the reading leaves them none. A plan that is not verified in time is `inconclusive` without the 10 s of grace.
 
-**What is outside the time.** The start of the JVM, the step that each thread is in, shortening a trace, and the report. Listing the checks and looking up remembered verdicts count, but are not cut short, so no time can be shorter than they are.
+**What is outside the time.** The start of the JVM, the step that each thread is in, shortening a trace, the rest of a library's reading after a violation, and the report. Listing the checks and looking up remembered verdicts count, but are not cut short, so no time can be shorter than they are.
+
+**Review.** An independent test made `--time 10s` take 28 s. After a violation a library's reading is awaited without limit, and it ran a static initializer that took 25 s and that no run needed.
+The reading now runs none of a library's code ([B28](bug-28-set-order.md#initializers-and-more-texts)), and that case takes 6 s. The wait itself stays: to cut it short would drop a violation, or report one whose trace may not replay.
 
 **What failed.** At first each check began as soon as its own suite was read. Those searches slowed the reading of the rest, so all suites are read first, as before.

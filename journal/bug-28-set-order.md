@@ -91,14 +91,42 @@ A check without its suite takes up to about a second longer, once for each set o
 **Why the JVM is not pinned instead.** This was weighed and not built. `Set.of` takes its order from a salt that the JDK draws at its start, and enums take their hash codes from the JVM. With both fixed, a verdict would repeat, but a pass would still be false.
 Of two machines that expect different elements first, one would pass every time, and fail on a node whose JVM drew otherwise. To pin the nodes too would tie every verdict to one build of the JDK, and no library can do it to the JVM of its user's tests.
 
+## Initializers and more texts
+
+**How it showed.** An independent test of the last fix found these.
+
+- A library with a static initializer that fails, as that of an optional native codec does, crashed the whole `check`. The scan initialized each class whose constants the code names. That was new with the last fix.
+- Two checks that contradict each other passed together, one of them remembered. An enum that a library got by `valueOf` or `EnumSet.allOf` did not count among the implementations of an interface, since its initializer was not read.
+- A library's trace replayed in half of the JVMs. The default `Driver.describe` printed a record's set, and the checker's own classes are not read.
+- Verdicts differed between JVMs for a constant that is drawn at random, for the text of a constant without `toString`, for a record in an `AssertionError`, and for `Pattern.namedGroups`.
+- `Objects.hash` was refused for what its method had stored in other arrays before.
+
+**Fix.**
+
+- The scan neither initializes a library's classes nor looks at its static fields, which the search may be changing meanwhile. It reads the initializer of every class that the code calls, names or takes a field of, and those of their ancestors.
+  For machines it still looks at constants, and an initializer that fails yields none.
+- What any of the initializers reaches may not read a clock or draw a random number.
+- What is given to `Host.send` counts as printed unless the driver has a `describe`. So does what is given to the default `describe` or to an `AssertionError`. A type of the JDK that is no collection may be any record.
+- To print a value that is declared as an array, or as a class with neither `toString` nor `hashCode`, is refused.
+- A set or map that the JDK returns from anything but a collection is followed as a `Set.of` is.
+- What was stored in arrays is forgotten once each has been given to its call.
+
+**Tests.** `OtherJvmTest` has thirteen more. Twelve failed before. `aConstantThatALibraryInheritsIsFollowed` guards what the look at a library's fields used to find.
+
+**Cost.** An initializer that reads a clock is refused even if nothing depends on the value. A set that unread code puts in a library's static field is no longer seen. That is code which is reached by reflection, or which builds a check without its suite, and both are listed below.
+`throw new IllegalStateException("unknown " + message)` is still refused if any record holds a `Set.of` and has no `toString`. To exempt the texts of exceptions would let the `AssertionError` above through again. No check, example or tutorial of the project is refused.
+
 ## What is left
 
-`known-issues/run B28` shows the first two.
+`known-issues/run B28` shows the first four.
 
 - **Colliding keys.** Once more than eight keys share a bucket, `HashMap` orders those with equal hash codes by identity, unless they are comparable. Whether keys collide depends on their values, which no scan of types can know.
   The sure rule is to iterate only hash sets of strings, numbers and `Bytes`. It was tried, and refused `OneOutcome`, `ShedClients`, `Clearances` and `Commits`, in which the order does not matter, and it would refuse MicroRaft, which we cannot change.
   A set in a field or message is still tried in two orders, and fresh keys differ between the two runs of a handler. So a false pass is likely only with keys that are constants.
 - **Reflection in a driven library.** Its target is a value, which the scan cannot know. To refuse it refuses the MicroRaft example, which loads each release by reflection and so calls the one method in which they differ.
+- **An identity hash deeper in a text.** The scan judges only the declared type of what is printed. A constant array in a record, or one that is printed as an `Object`, gets past it. To refuse every type that may hold one would refuse each print of an `Object`, so that was not tried. A fresh object differs between the two runs of a handler.
+- **A draw that is kept.** A library or a suite may read a clock or draw a number outside a static initializer, and keep it for the life of the JVM. The two runs then agree. To refuse all such calls in a library was not tried: the scan reads far more of one than a driver lets run.
+- **The arrays that reflection returns.** `getDeclaredMethods` and its kin promise no order, and the scan follows only sets and maps. No verdict has been seen to differ for that, and no fix was tried.
 - **The code that builds a check which has no suite.** If it turns a set into a list, each JVM is given another check, and checks that one faithfully. The checker gets only the finished objects, which do not tell where their order came from.
   The same goes for a predicate that the JDK has wrapped, as with `Predicate.not`, since the wrapper cannot be opened. To refuse every check without a suite would close this, and would take away `check.run()`. `./piecewise check` and `CheckTests.of` always give the suite.
 - **Unchecked casts.** The scan believes declared types. A cast between generic types leaves nothing in the bytecode, so it cannot be refused. The compiler warns of each.

@@ -197,7 +197,8 @@ final class Declarations {
     return classes.apply(name).stream()
         .anyMatch(
             type ->
-                type.methods().stream().anyMatch(it -> DESCRIBE.equals(it.methodName() + "" + it.methodType()))
+                type.methods().stream()
+                        .anyMatch(it -> DESCRIBE.equals(it.methodName() + "" + it.methodType()))
                     || parentsOf(type).anyMatch(this::describes));
   }
 

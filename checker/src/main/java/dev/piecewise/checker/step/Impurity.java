@@ -231,7 +231,9 @@ final class Impurity {
             program.driven() ? null : this::loaderOf,
             List.copyOf(reached),
             declarations,
-            program.roots().stream().map(Impurity::nameOf).anyMatch(declarations::inheritsDescribe));
+            program.roots().stream()
+                .map(Impurity::nameOf)
+                .anyMatch(declarations::inheritsDescribe));
     return new Impurity(this)
         .follow(DRAWS)
         .map(call -> call + " for a static initializer")

@@ -226,7 +226,10 @@ final class UnorderedFlow {
   private boolean changed;
 
   UnorderedFlow(
-      Function<String, ClassLoader> loaders, List<MethodModel> methods, Declarations declarations, boolean printsMessages) {
+      Function<String, ClassLoader> loaders,
+      List<MethodModel> methods,
+      Declarations declarations,
+      boolean printsMessages) {
     this.printsMessages = printsMessages;
     this.declarations = declarations;
     this.methods = methods;
