@@ -422,6 +422,7 @@ class OtherJvmTest {
 
   static final class Token {}
 
+  @SuppressWarnings("ObjectToString")
   static final class PrintsAToken extends Looker {
     static final Token TOKEN = new Token();
 
@@ -431,6 +432,7 @@ class OtherJvmTest {
     }
   }
 
+  @SuppressWarnings("ArrayToString")
   static final class PrintsAnArray extends Looker {
     static final byte[] BYTES = {1};
 
