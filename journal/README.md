@@ -143,6 +143,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Open |
 | B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
+| B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |

@@ -11,3 +11,6 @@ The lost debit was in the child's, and no line listed it. An independent test of
 The script that found it now sees the transfer listed with its id.
 
 **Cost.** `recover` cannot date the other splits. So it may print `UNKNOWN` lines for children that were split off before the loss and lack nothing, and say that their latest writes may be lost if it restarts them.
+
+**Review.** An independent test broke the fix by losing the parent's nodes and restarting the child. Every child waits for a parent that is gone, so it had passed for an older one. It now does so only if the parent survives
+(`SurvivingReplicasTest.everyChildWaitsForAParentThatIsGoneSoThatShowsNothing`). The case beside that one now gives the parent a log, as its scene always meant.

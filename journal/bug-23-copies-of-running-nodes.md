@@ -24,12 +24,12 @@ balances of 100 and 100 had become 100 and 130.
 - A candidate that has a quorum only with restarted replicas first has its host canvass the cluster with the end of its log (`Canvassing`). Each replica answers whether it cites a later place, or one of another history.
 - The canvass ends once the silent nodes are too few to have committed a write of any shard. It needs no leader anywhere. `recover` ends the wait for the nodes that it is told are lost.
 - One objection from a replica that has kept running stops the election. `status` says `uncorroborated`, and `recover` forces that shard and lists what is half applied.
-- A restarted replica may be of an abandoned history, so its objection stops nothing. It only makes the canvass wait for that replica's silent fellows.
-- Such a candidate also has its own citations corroborated afresh, even if it has kept running. A leader that has kept running counts restarted followers only once they have elected it, so it cannot skip either step.
+- A restarted replica may be of an abandoned history, so its objection stops nothing. It only makes the canvass wait for that replica's silent fellows. So does any answer of such a replica, if one of its fellows has kept running.
+- Such a candidate also has its own citations corroborated afresh once the canvass has ended, even if it has kept running. A leader that has kept running counts restarted followers only once they have elected it, so it cannot skip either step.
 
-`CitationsTest` has eight cases for these rules, `HostTest` four for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
+`CitationsTest` has nine cases for these rules, `HostTest` six for the canvass, and `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning` runs it on real processes, also with the other shard paused.
 The script that read balances of 100 and 130 now gets `-TRYAGAIN`.
-**It costs availability:** while two nodes of any one shard are silent, no other shard comes back from a restart of most of its replicas. One silent node delays nothing. A leader whose two followers have restarted stands for election again. Each such restart takes 0.1 to 0.2 s longer, by the canvass's timer. The peer format is now 5.
+**It costs availability:** while most nodes of any one shard are silent, or one is and just one other has restarted, no other shard comes back from a restart of most of its replicas. After a power cut, one silent node of three delays nothing. A leader whose two followers have restarted stands for election again. Each such restart takes about 0.3 to 0.5 s longer, by the timers. The peer format is now 5.
 
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
 The second passed before the last changes to the fix, and two later runs on an overloaded machine were cut off after 140 s or more, without a verdict.
@@ -66,3 +66,6 @@ An independent test broke the first canvass on four nodes. The restored disks al
 The last rule of the canvass closes that (`CitationsTest.aReplicaThatKeptRunningBesideRestartedOnesIsHeldToItsCitations`, which fails without it).
 It broke it in two more ways. A shard that had been corroborated before the restore, and was elected after it, kept the old answer (`whatWasCorroboratedBeforeALongWaitIsAskedAgain`).
 And a log of an abandoned history passed if its last origin had a higher index than the cited one, so origins are now compared by name (`norFromAnAbandonedHistoryThatHadComeFurther`).
+A second independent test found no false stop in about 60 ordinary faults, and two narrower routes. A restored disk and a lagging replica made up a shard's majority (`HostTest.soDoesAnyAnswerFromOneWhoseFellowsMayHaveKeptRunning`).
+And a corroboration grew old while the canvass waited (`CitationsTest.soIsWhatWasCorroboratedWhileTheCanvassWaited`). Both tests failed before. Nobody has tried to break those two repairs.
+By reading, a leader that is still a suspect, or was just forced, counts restarted followers without an election. And a shard that cites an earlier namesake of a child stops that child at its next restart, until `recover` is run.

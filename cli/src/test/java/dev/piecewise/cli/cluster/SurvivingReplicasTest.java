@@ -173,19 +173,28 @@ class SurvivingReplicasTest {
   /** Shard 1 cites what shard 0 has lost, so it was split off before that loss. */
   @Test
   void theShardsThatMayHaveBeenSplitOffSinceALossShareIt() {
+    assertThat(missedIfShardZeroHas(List.of(log(0, 1, new Origin(0, 0, 0, 0, 0, false)))))
+        .containsExactly(0, 2, 3);
+  }
+
+  @Test
+  void everyChildWaitsForAParentThatIsGoneSoThatShowsNothing() {
+    assertThat(missedIfShardZeroHas(List.of())).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  private static List<Integer> missedIfShardZeroHas(List<ReplicaLog> logs) {
     List<SurvivingReplicas> shards =
         IntStream.range(0, 6)
             .mapToObj(
                 shard ->
                     new SurvivingReplicas(
                         new GroupHosts(shard, OLD, null),
-                        shard == 1 ? List.of(citing(0)) : List.of()))
+                        shard == 0 ? logs : shard == 1 ? List.of(citing(0)) : List.of()))
             .toList();
-
-    assertThat(SurvivingReplicas.withTheMissed(shards, Map.of(1, 0, 3, 0, 2, 3, 4, 1)))
-        .filteredOn(SurvivingReplicas::missed)
-        .extracting(it -> it.group().group())
-        .containsExactly(0, 2, 3);
+    return SurvivingReplicas.withTheMissed(shards, Map.of(1, 0, 3, 0, 2, 3, 4, 1)).stream()
+        .filter(SurvivingReplicas::missed)
+        .map(it -> it.group().group())
+        .toList();
   }
 
   @Test

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  *
  * <p>Only a replica that has kept running stops a log. A restarted one may be of an abandoned
  * history, and is not elected without {@link Corroboration}. But it may follow a fellow that has
- * kept running, so if it objects, it counts as silent until all its fellows have answered.
+ * kept running, so it counts as silent until all its fellows have answered, if it objects or if one
+ * of them has kept running.
  */
 final class Canvassing {
   private static final long SHORTEST_PAUSE_MILLIS = 100;
@@ -116,9 +117,16 @@ final class Canvassing {
     Map<Integer, Post.Objections> answers = heard.getOrDefault(shard, Map.of());
     List<Integer> silent =
         voters.stream().filter(node -> !answers.containsKey(node) && !lost.contains(node)).toList();
-    long doubting =
-        answers.values().stream().filter(it -> !it.trusted() && !it.against().isEmpty()).count();
-    return 2 * (silent.size() + doubting) > voters.size() ? silent : List.of();
+    boolean anyRuns = answers.values().stream().anyMatch(Post.Objections::trusted);
+    List<Integer> doubtful =
+        answers.values().stream()
+            .filter(it -> !it.trusted() && (anyRuns || !it.against().isEmpty()))
+            .map(Post.Objections::node)
+            .filter(voters::contains)
+            .toList();
+    return !silent.isEmpty() && 2 * (silent.size() + doubtful.size()) > voters.size()
+        ? Stream.concat(silent.stream(), doubtful.stream()).toList()
+        : List.of();
   }
 
   private void ask(List<Integer> nodes, long millis, Context context) {

@@ -110,6 +110,28 @@ class HostTest {
     assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
   }
 
+  /** The commit may have been on the silent one, and on a disk that has gone back. */
+  @Test
+  void soDoesAnyAnswerFromOneWhoseFellowsMayHaveKeptRunning() {
+    Host host = canvassingHost();
+    answer(host, 0, true);
+    answer(host, 3, false);
+    addressees.clear();
+    assertThat(outcomeAfterAPause(host)).isEmpty();
+    assertThat(addressees).containsExactlyInAnyOrder(Post.HOST.at(3), Post.HOST.at(4));
+
+    answer(host, 3, true);
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  @Test
+  void afterAPowerCutOneSilentNodeDelaysNothing() {
+    Host host = canvassingHost();
+    answer(host, 0, false);
+    answer(host, 3, false);
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
   @Test
   void lostNodesAreNotAwaited() {
     Host host = canvassingHost();

@@ -179,7 +179,6 @@ final class Election {
       self.beginResuming();
       Reach reach = log.history().reachTo(self.citableEnd().orElseThrow());
       context.send(context.self(Log.OWNER), new Log.Resuming(reach));
-      log.citations().askOnce(context);
     }
     return !unchallenged || !self.isCorroborated();
   }
@@ -190,6 +189,8 @@ final class Election {
         && !outcome.missesWrites()
         && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
+      // The cited shards' disks may have gone back since it last asked.
+      log.citations().doubt();
       onStandingChanged(context);
     }
   }

@@ -136,10 +136,8 @@ final class Standing {
     return resuming;
   }
 
-  /** The disks of other shards may have gone back with those of its fellows, or since it asked. */
   void beginResuming() {
     resuming = true;
-    log.citations().doubt();
   }
 
   void endResuming() {

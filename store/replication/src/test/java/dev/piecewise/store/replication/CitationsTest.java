@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.DrivenGroup.Backup;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,17 @@ class CitationsTest {
     citer.node(2).cutOff = false;
     citer.node(2).boot();
     citer.node(0).fire(Reminder.Plain.TIMEOUT);
+
+    assertThat(citer.leader()).isEmpty();
+  }
+
+  @Test
+  void soIsWhatWasCorroboratedWhileTheCanvassWaited() {
+    citer.stalledCanvasses = new ArrayList<>();
+    citer.restartAll();
+    putTheVoterBack();
+    citer.stalledCanvasses.forEach(Runnable::run);
+    citer.run();
 
     assertThat(citer.leader()).isEmpty();
   }

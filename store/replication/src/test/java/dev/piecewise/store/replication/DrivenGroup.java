@@ -40,6 +40,9 @@ final class DrivenGroup {
   /** The group that cites its commands, if that is asked. */
   DrivenGroup citing;
 
+  /** Unless this is null, canvasses wait in it. */
+  List<Runnable> stalledCanvasses;
+
   private final List<Log.Objections> objections = new ArrayList<>();
   private final List<Citation> answers = new ArrayList<>();
 
@@ -227,7 +230,8 @@ final class DrivenGroup {
           awaited = places;
           askings++;
         }
-        case Log.Resuming(var end) -> work.add(() -> canvass(end));
+        case Log.Resuming(var end) ->
+            (stalledCanvasses == null ? work : stalledCanvasses).add(() -> canvass(end));
         case Log.Objections answer -> objections.add(answer);
         case Log.Holds holds -> answers.add(holds.place());
         case Log.Fetch _ -> fetches++;
