@@ -557,3 +557,15 @@ The patch `split-ordered-before-the-child-runs` removes the same condition as be
 | `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince` | It also requires `recover` to list the transaction and to name the child's slots |
 | `ReconciliationTest` | The helper `reconcile` is divided in three, so that a test can poll one reconciler under two topologies. It asserts what it did |
 | The trace `repeated-split-copies-attempts-without-rows` | A new run with the unchanged patch, since `State` has other fields. It breaks the same promise in the same place; it was not read step by step |
+
+# A review of the changes for B23, B186 and B187
+
+An independent review read these against 732ad036. It ran the three tests, which pass, and planted both bugs.
+
+| Change | Judgement |
+|---|---|
+| `ShardReconciliationTest.keysThatARolledBackShard…` | As strict. No assertion, limit or setting changed, and it now also demands that the shard stops. Its set-up has one more `MSET`, so that the other shard surely cites a lost write. It no longer shows orphans in a shard that went back and was never forced, which can still happen if nothing that it lost is cited |
+| The patch `split-ordered-before-the-child-runs` | As strict. `placement.prompt` finds it with the same monitor, and confirms it on real code |
+| The trace `repeated-split-copies-attempts-without-rows` | As strict. With the unchanged patch, the same assertion fails on the same last message. Without it nothing goes wrong. It has 1,006 steps where it had 192 |
+| `ReconciliationTest`'s helper | As strict. A new reconciler has the same 100 polls of 50 ms, and must be done |
+| `RestoreTest` | Stricter: one more assertion |
