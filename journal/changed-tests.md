@@ -569,3 +569,8 @@ An independent review read these against 732ad036. It ran the three tests, which
 | The trace `repeated-split-copies-attempts-without-rows` | As strict. With the unchanged patch, the same assertion fails on the same last message. Without it nothing goes wrong. It has 1,006 steps where it had 192 |
 | `ReconciliationTest`'s helper | As strict. A new reconciler has the same 100 polls of 50 ms, and must be done |
 | `RestoreTest` | Stricter: one more assertion |
+
+## B126's case
+
+The old case, with 96 shards and 512 MiB, passes since the fix, and stopped at the first answer. The new one has 256 shards and the standard heap, and goes on asking for 20 s.
+An independent review found that it shows the same symptom, and passes without the crowd. It also found that the two patches above plant the same bugs as before.
