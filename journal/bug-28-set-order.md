@@ -116,6 +116,28 @@ Of two machines that expect different elements first, one would pass every time,
 **Cost.** An initializer that reads a clock is refused even if nothing depends on the value. A set that unread code puts in a library's static field is no longer seen. That is code which is reached by reflection, or which builds a check without its suite, and both are listed below.
 `throw new IllegalStateException("unknown " + message)` is still refused if any record holds a `Set.of` and has no `toString`. To exempt the texts of exceptions would let the `AssertionError` above through again. No check, example or tutorial of the project is refused.
 
+## Refusals that those rules brought
+
+**How it showed.** An independent test of the last fix found that it refused three kinds of harmless code, and left two routes open.
+
+- `"%d slots".formatted(slots.length)` was said to print an identity hash. An array in a variable is never given to a call, so what it held counted among the arguments of each later one.
+- `static final LongSupplier SYSTEM = System::nanoTime` counted as a reading of the clock.
+- A value was judged by its declared class, though its own class had a `toString`.
+- A driver that is a lambda has no class file, so its messages did not count as printed. Half of its replays diverged.
+- `RandomGenerator.getDefault()` was not known as a draw.
+
+**Fix.** The rule for identity hashes judges only what was stored since the call's own array was made. A class that is not final counts only if the code constructs it, or a subclass that has no text either.
+A lambda that goes straight into a static field counts as called only once an initializer reads a field of that name, or, outside a driven library, once any code does.
+A driver that is a lambda is judged by its interface. `RandomGenerator.getDefault` and `of` are draws.
+
+**Tests.** `OtherJvmTest` has six more, and all failed before. The three for harmless code also hold the nearest harmful code, which must still be refused.
+
+**Cost.** These refusals of harmless code remain. The same test found the first two.
+
+- A log line or an exception that would print an object without a `toString`, even if it is never reached, and even in a library that the user cannot edit. The scan cannot tell which branches run.
+- The use of any constant of a class whose initializer also makes a `SecureRandom`, even one that is never used.
+- A reference to a clock that an initializer wraps or passes on before it is stored, or whose field a machine or suite reads without calling it.
+
 ## What is left
 
 `known-issues/run B28` shows the first four.
@@ -126,6 +148,8 @@ Of two machines that expect different elements first, one would pass every time,
 - **Reflection in a driven library.** Its target is a value, which the scan cannot know. To refuse it refuses the MicroRaft example, which loads each release by reflection and so calls the one method in which they differ.
 - **An identity hash deeper in a text.** The scan judges only the declared type of what is printed. A constant array in a record, or one that is printed as an `Object`, gets past it. To refuse every type that may hold one would refuse each print of an `Object`, so that was not tried. A fresh object differs between the two runs of a handler.
 - **A draw that is kept.** A library or a suite may read a clock or draw a number outside a static initializer, and keep it for the life of the JVM. The two runs then agree. To refuse all such calls in a library was not tried: the scan reads far more of one than a driver lets run.
+- **An initializer that only a static call sets off.** Outside a library, the scan reads an initializer only if the code reads a field of its class. One that draws a number into another class's field goes unseen, and the verdict then differs between JVMs. An independent test found this, and no fix was tried.
+- **The price of refusing less.** The text of a class that is not final goes unseen if the object comes from a constructor reference or from unread code. So may an argument of a format that comes before one which makes an array and keeps it or leaves it empty. A library that calls a clock in a static field outside its initializers is as free to do so as to call the clock itself.
 - **The arrays that reflection returns.** `getDeclaredMethods` and its kin promise no order, and the scan follows only sets and maps. No verdict has been seen to differ for that, and no fix was tried.
 - **The code that builds a check which has no suite.** If it turns a set into a list, each JVM is given another check, and checks that one faithfully. The checker gets only the finished objects, which do not tell where their order came from.
   The same goes for a predicate that the JDK has wrapped, as with `Predicate.not`, since the wrapper cannot be opened. To refuse every check without a suite would close this, and would take away `check.run()`. `./piecewise check` and `CheckTests.of` always give the suite.

@@ -24,7 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -509,6 +511,148 @@ class OtherJvmTest {
         .isEqualTo(Verdict.EXHAUSTED);
     assertThat(Fixtures.violationOf(looking(HashesAroundAnotherArray::new), OPTIONS).promise())
         .contains("may differ between JVMs");
+  }
+
+  static final class CountsTokens extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Token[] tokens = new Token[1];
+      tokens[0] = new Token();
+      seen = "%d tokens".formatted(tokens.length);
+    }
+  }
+
+  @SuppressWarnings("ObjectToString")
+  static final class FormatsAToken extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "%s %s".formatted(PrintsAToken.TOKEN, "%d".formatted(1));
+    }
+  }
+
+  @Test
+  void aTextIsJudgedByItsOwnArguments() {
+    assertThat(looking(CountsTokens::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(Fixtures.violationOf(looking(FormatsAToken::new), OPTIONS).promise())
+        .contains("prints an identity hash");
+  }
+
+  static class Note {}
+
+  static final class Ping extends Note {
+    @Override
+    public String toString() {
+      return "ping";
+    }
+  }
+
+  static final class Pong extends Note {}
+
+  static final class PrintsAPing extends Looker {
+    static final Note NOTE = new Ping();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "" + NOTE;
+    }
+  }
+
+  static final class PrintsAPong extends Looker {
+    static final Note NOTE = new Pong();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "" + NOTE;
+    }
+  }
+
+  @Test
+  void aSubclassMayHaveTheTextThatItsParentLacks() {
+    assertThat(looking(PrintsAPing::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(Fixtures.violationOf(looking(PrintsAPong::new), OPTIONS).promise())
+        .contains("prints an identity hash");
+  }
+
+  static final class Clocks {
+    static final LongSupplier SYSTEM = System::nanoTime;
+    static final LongSupplier FROZEN = () -> 0;
+  }
+
+  static final class Started {
+    static final long AT = Clocks.SYSTEM.getAsLong();
+  }
+
+  static final class Frozen extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Clocks.FROZEN.getAsLong();
+    }
+  }
+
+  static final class Ticking extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Clocks.SYSTEM.getAsLong() == 0;
+    }
+  }
+
+  record Timed(LongSupplier clock) implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, (clock == null ? Clocks.SYSTEM : clock).getAsLong());
+      return (_, _) -> {};
+    }
+  }
+
+  static final class Dated implements Driver {
+    @Override
+    public Node start(Host host) {
+      host.send(0, Started.AT);
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void anInitializerMayNameAClockThatItDoesNotRead() {
+    assertThat(looking(Frozen::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(driving(() -> new Timed(() -> 0)).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+    assertRefused(driving(Dated::new), OPTIONS, "calls System.nanoTime");
+    assertThat(Fixtures.violationOf(looking(Ticking::new), OPTIONS).promise())
+        .contains("calls System.nanoTime");
+  }
+
+  static final class Generates extends Looker {
+    static final int JITTER = RandomGenerator.getDefault().nextInt(2);
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = JITTER;
+    }
+  }
+
+  static final class GeneratesByName extends Looker {
+    static final int JITTER = RandomGenerator.of("Random").nextInt(2);
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = JITTER;
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aGeneratorWithoutASeedIsRefused() {
+    return refused(List.of(Generates::new, GeneratesByName::new), "calls RandomGenerator.");
+  }
+
+  @Test
+  void aDriverThatIsALambdaPrintsItsMessages() {
+    Driver driver =
+        host -> {
+          host.send(0, new Names(Set.of("ann", "bob")));
+          return (_, _) -> {};
+        };
+    assertRefused(driving(() -> driver), OPTIONS, "Names.toString " + ORDER);
   }
 
   private static Check driving(Supplier<Driver> driver) {

@@ -202,13 +202,23 @@ final class Declarations {
                     || parentsOf(type).anyMatch(this::describes));
   }
 
-  /** Whether it is an array, or a class with the text and the hash code of {@code Object}. */
-  boolean printsIdentity(Signature type) {
+  /**
+   * Whether it is an array, or a class with the text and the hash code of {@code Object}. A class
+   * that can be extended counts only if the code constructs a kind of it that has them too.
+   */
+  boolean printsIdentity(Signature type, Set<String> constructed) {
     return type instanceof Signature.ArrayTypeSig
         || (type instanceof ClassTypeSig named
             && classes
                 .apply(nameOf(named))
                 .filter(it -> !it.flags().has(AccessFlag.ABSTRACT) && inheritsIdentity(it))
+                .filter(
+                    it ->
+                        it.flags().has(AccessFlag.FINAL)
+                            || constructed.stream()
+                                .filter(each -> isKindOf(each, nameOf(named)))
+                                .flatMap(each -> classes.apply(each).stream())
+                                .anyMatch(this::inheritsIdentity))
                 .isPresent());
   }
 

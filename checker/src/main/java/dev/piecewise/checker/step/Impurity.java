@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +59,7 @@ final class Impurity {
               "java/util/(Date|Random|SplittableRandom)\\.<init>\\(\\)V",
               "java/util/Collections\\.shuffle\\(Ljava/util/List;\\)V",
               "java/lang/(Strict)?Math\\.random\\(.*",
+              "java/util/random/RandomGenerator\\.(getDefault|of)\\(.*",
               "java/util/UUID\\.randomUUID\\(.*",
               "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*"));
 
@@ -115,6 +119,9 @@ final class Impurity {
    */
   private final boolean whole;
 
+  /** Takes the name of a static field. A lambda that is only put in such a field is not called. */
+  private final Predicate<String> unused;
+
   private final List<ClassLoader> loaders;
   private final Set<MethodModel> reached = new LinkedHashSet<>();
   private final Map<String, Optional<ClassModel>> classes;
@@ -124,6 +131,7 @@ final class Impurity {
   private Impurity(Program program, boolean whole) {
     this.program = program;
     this.whole = whole;
+    unused = _ -> false;
     classes = new HashMap<>();
     // Sorted, so that the same finding comes first in every JVM.
     List<Class<?>> roots =
@@ -138,7 +146,8 @@ final class Impurity {
   }
 
   /** Starts from the static initializers that another has read. */
-  private Impurity(Impurity read) {
+  private Impurity(Impurity read, Predicate<String> unused) {
+    this.unused = unused;
     program = read.program;
     whole = false;
     classes = read.classes;
@@ -232,12 +241,38 @@ final class Impurity {
             List.copyOf(reached),
             declarations,
             program.roots().stream()
+                .<Class<?>>map(root -> root.isHidden() ? root.getInterfaces()[0] : root)
                 .map(Impurity::nameOf)
                 .anyMatch(declarations::inheritsDescribe));
-    return new Impurity(this)
-        .follow(DRAWS)
+    return drawOfAnInitializer()
         .map(call -> call + " for a static initializer")
         .or(() -> Optional.ofNullable(flow.search(given)));
+  }
+
+  /**
+   * A lambda in a static field counts as called once an initializer reads the field. Outside a
+   * library, whose driver may replace a clock, it does so once any code reads it.
+   */
+  private Optional<String> drawOfAnInitializer() {
+    var used = new HashSet<String>(program.driven() ? List.of() : staticsRead());
+    while (true) {
+      var initializers = new Impurity(this, field -> !used.contains(field));
+      Optional<String> draw = initializers.follow(DRAWS);
+      if (draw.isPresent() || !used.addAll(initializers.staticsRead())) {
+        return draw;
+      }
+    }
+  }
+
+  private List<String> staticsRead() {
+    return reached.stream()
+        .flatMap(method -> method.code().orElseThrow().elementStream())
+        .flatMap(
+            each ->
+                each instanceof FieldInstruction it && it.opcode() == Opcode.GETSTATIC
+                    ? Stream.of(it.name().stringValue())
+                    : null)
+        .toList();
   }
 
   /** Where the code finds the value of a field. What a lambda holds is an argument of its body. */
@@ -285,9 +320,7 @@ final class Impurity {
       Stream<Call> callees =
           found.isEmpty()
               ? parentsOf(caller.owner).map(it -> new Call(it, caller.name, caller.descriptor))
-              : found.stream()
-                  .flatMap(method -> method.code().orElseThrow().elementStream())
-                  .flatMap(Impurity::callsOf);
+              : found.stream().flatMap(this::callsIn);
       for (Call callee : callees.toList()) {
         if (forbidden != null
             && forbidden.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
@@ -377,6 +410,19 @@ final class Impurity {
                     && method.methodType().equalsString(call.descriptor)
                     && method.code().isPresent())
         .toList();
+  }
+
+  private Stream<Call> callsIn(MethodModel method) {
+    List<CodeElement> code = method.code().orElseThrow().elementList();
+    return IntStream.range(0, code.size())
+        .filter(
+            at ->
+                !(code.get(at) instanceof InvokeDynamicInstruction
+                    && code.get(at + 1) instanceof FieldInstruction field
+                    && field.opcode() == Opcode.PUTSTATIC
+                    && unused.test(field.name().stringValue())))
+        .mapToObj(code::get)
+        .flatMap(Impurity::callsOf);
   }
 
   private static Stream<Call> callsOf(CodeElement element) {

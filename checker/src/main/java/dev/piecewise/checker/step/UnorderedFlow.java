@@ -43,8 +43,10 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -196,6 +198,7 @@ final class UnorderedFlow {
   private final List<MethodModel> methods;
   private final Declarations declarations;
   private final Set<String> signatures = new HashSet<>();
+  private final Set<String> constructed;
   private final Set<String> constantsRead = new HashSet<>();
 
   /** By variable, operand or parameter, or by the signature of a field or of a method's result. */
@@ -215,8 +218,8 @@ final class UnorderedFlow {
   /** The types of what this method has stored in arrays so far. */
   private final List<Supplier<Signature>> storedInArrays = new ArrayList<>();
 
-  /** How many arrays this method has made, and not given straight to a call. */
-  private int openArrays;
+  /** Where among those each array begins that was made, and not given straight to a call. */
+  private final Deque<Integer> openArrays = new ArrayDeque<>();
 
   private CodeElement previous;
   private String unsteady;
@@ -235,6 +238,12 @@ final class UnorderedFlow {
     this.methods = methods;
     this.loaders = loaders;
     methods.forEach(method -> signatures.add(signatureOf(method)));
+    constructed =
+        methods.stream()
+            .flatMap(method -> method.code().orElseThrow().elementStream())
+            .flatMap(each -> each instanceof NewObjectInstruction it ? Stream.of(it) : null)
+            .map(it -> it.className().asInternalName())
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -268,7 +277,7 @@ final class UnorderedFlow {
     declared.clear();
     erased.clear();
     storedInArrays.clear();
-    openArrays = 0;
+    openArrays.clear();
     for (int slot = 0; slot <= slotsOf(method.methodTypeSymbol()); slot++) {
       variables.put(slot, marks.get(new Parameter(signatureOf(method), slot)));
     }
@@ -314,11 +323,12 @@ final class UnorderedFlow {
   /** What was stored is forgotten once no array can still be being filled for a call. */
   private void countArrays(CodeElement element) {
     if (element instanceof NewReferenceArrayInstruction) {
-      openArrays++;
+      openArrays.push(storedInArrays.size());
     } else if (storesReference(previous)
         && element instanceof InvokeInstruction call
         && slotsOf(call) > 0
-        && --openArrays == 0) {
+        && openArrays.poll() != null
+        && openArrays.isEmpty()) {
       storedInArrays.clear();
     }
   }
@@ -395,7 +405,14 @@ final class UnorderedFlow {
       boolean byOwner = signature.contains("()") && type.equals(Declarations.ANYTHING);
       List<Signature> parts = partsOf(signature, byOwner ? Signature.ClassTypeSig.of(owner) : type);
       changed |= printed.addAll(parts);
-      if (!signature.startsWith("deep") && parts.stream().anyMatch(declarations::printsIdentity)) {
+      int ofOtherArrays =
+          signature.contains("[") && storesReference(previous) && !openArrays.isEmpty()
+              ? openArrays.peek()
+              : 0;
+      if (!signature.startsWith("deep")
+          && parts.stream()
+              .skip(ofOtherArrays)
+              .anyMatch(part -> declarations.printsIdentity(part, constructed))) {
         unsteady = "prints an identity hash";
       }
     }
