@@ -425,3 +425,36 @@ So 137 replies of `-EXPIRED` looked early. That run was not repeated. Timed by t
 
 **Not exercised:** P56, P66 to P69, and P71 to P77. P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried.
 The other seven new faults were not tried on a commit that has their bugs, and the counts are not known to have met the moment of B174. Of B176, only the report of `status` was tried. None of the added faults met overload or wrong clocks on purpose.
+
+## The frozen list, after the fixes to B183 to B186
+
+An independent test held dc66bf1d to the same 77 promises, with the same clients and an unchanged judge. Each node was its own process, on seven cores of a busy machine, with two runs at a time, for 25 minutes in all.
+**The recorded runs, of 2.1 million requests, found no lost write and no wrong value beyond what `recover` admitted. One run reported P15.** No run was repeated.
+
+It added four faults:
+
+- **All disks of a shard go back in place** while the other shard keeps running, and is paused as they start (B23's canvass).
+- **The same with a restart of all**, after which the shard that waits is asked to split before `recover` (B183).
+- **A split ends while two of its nodes have heard only of its start**, and the other two machines are lost (B184).
+- **Every log is lost** after one split that was rolled back and three that were not (B186).
+
+Every run had the seed 2037.
+
+| Run | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|
+| Default acts | 1,156,077 | 160,600 | Held, with 54 promises exercised |
+| All twelve faults of disks | 460,328 | 57,767 | Held |
+| Ten power cuts of all nodes | 8,199 transfers | 6,688 | Held |
+| The four missed moves, in two runs | 201,494 | 17,162 | Held |
+| The backup over a folder, the taken address, and the pair | 69,273 | 10,040 | **P15 was reported in the pair.** All else held |
+| The patterns, the loads and the counts | 64,191 | 9,561 | Held |
+| New: the canvass, and the open split | 24,790 | 3,587 | Held. No half transfer was shown before `recover`, which listed each one |
+| New: the founding, and the lost splits | 21,735 | 3,154 | Held |
+| The watches and the suspended `recover`, in two runs | 66,396 | 6,080 | Held |
+
+**P15.** Two clients watched an absent key before a `recover`, and their `EXEC` was null, though nobody had written the key. That is the recorded cost of [B164's fix](bug-164-watch-across-a-recovery.md), and the list puts
+promises about data under *No recovery*. But at this commit `docs/wire.md` says, without that exception, that `EXEC` is null only when a watched key was touched.
+
+**Left out, for lack of time:** the 66 restarts, seven of the nine faults behind B146 to B179, the 23 faults before those, the single trials, and `known-issues/run`. So the open bugs were not tried, and the promises that they break cannot be called kept.
+P56, P65 to P69 and P71 to P77 were not exercised. P12 is shown to mean synced, but not strictly synced twice. The four new faults were each run once, with no control, and not on a commit that has their bugs.
+In three of them the judged clients began only after `recover`, and the load before it was held against what `recover` said. No added fault met overload or wrong clocks.
