@@ -574,3 +574,8 @@ An independent review read these against 732ad036. It ran the three tests, which
 
 The old case, with 96 shards and 512 MiB, passes since the fix, and stopped at the first answer. The new one has 256 shards and the standard heap, and goes on asking for 20 s.
 An independent review found that it shows the same symptom, and passes without the crowd. It also found that the two patches above plant the same bugs as before.
+
+## A race in `FlippedBytesTest`
+
+`theScrubOfARunningStoreFindsAllThatAStartWould` failed once, since RocksDB deleted its write-ahead log of the earlier life between the listing of the files and the reading of that one's size.
+A file that is gone now has no places to flip, as an empty one always had. Every other file gets the same flips, and the least number of reports is the same.

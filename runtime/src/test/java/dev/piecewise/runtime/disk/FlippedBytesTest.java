@@ -140,7 +140,8 @@ class FlippedBytesTest {
 
   /** Anywhere, near either end, and where a page begins, since most of a small log is padding. */
   private List<Long> placesIn(Path file) throws IOException {
-    long size = Files.size(file);
+    // This is 0 for the empty log of an earlier life, which RocksDB may have deleted meanwhile.
+    long size = file.toFile().length();
     var places = new ArrayList<Long>();
     for (int flip = 0; flip < FLIPS_FOR_EACH_FILE && size > 0; flip++) {
       long near = random.nextLong(Math.min(size, 64));
