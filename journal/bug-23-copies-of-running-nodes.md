@@ -1,6 +1,6 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: fixed for transactions that another shard has logged as decided, and open for one that is decided after the restart.** An independent review found it at faa236d.
+**State: fixed. No fix is possible for lost writes that have left no trace in another shard.** An independent review found it at faa236d.
 
 **How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
 balances of 100 and 100 had become 100 and 130.
@@ -31,6 +31,18 @@ balances of 100 and 100 had become 100 and 130.
 The script that read balances of 100 and 130 now gets `-TRYAGAIN`.
 **It costs availability:** while most nodes of any one shard are silent, or one is and just one other has restarted, no other shard comes back from a restart of most of its replicas. After a power cut, one silent node of three delays nothing. A leader whose two followers have restarted stands for election again. Each such restart takes about 0.3 to 0.5 s longer, by the timers. The peer format is now 5.
 
+**Fix, for a vote that is counted late.** A coordinator, or a message that is held up, may carry a yes across the whole restore, so that the other shard would cite it only after the canvass.
+An independent test showed that by pausing the coordinator, and read `old` beside `new`. The invariant is that either the canvass hears of a citation, or the citing leader hears that the cited shard has begun anew.
+
+- A leader acts on a decision, a stance, or the end of a split only if the cited shard has vouched for the cited origin (`Vouchers`). It asks once, and the answer counts only for that reign. A message of another origin is dropped,
+  so the leader asks for the vote itself, hears a no, and aborts.
+- A canvass passes through each participant on its way to the log. The leader forgets what those shards had vouched for, and objects on behalf of decisions that it has yet to log. `recover` has it forget all.
+- A shard that has kept running is awaited until the leader of its latest term has answered, or all its replicas have. An earlier leader can then commit and confirm nothing, and a later one has to ask anew. So nothing has to be stored.
+
+`LateVoteTest` has nine cases, and `HostTest.aRunningShardIsAwaitedUntilItsLatestLeaderHasAnswered` one. The script now reads `old` twice.
+**It costs** a round trip for the first transaction that a new leader shares with each other shard, and one on each side at the end of a split. A repeated question also goes through the followers, but if no node of one shard reaches the other's leader,
+a new leader keeps the keys of their common transactions locked, even though the coordinator reaches both. A canvass also waits for the election in a running shard that has a silent node. The peer format is now 6.
+
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
 The second passed before the last changes to the fix, and two later runs on an overloaded machine were cut off after 140 s or more, without a verdict.
 Both fail without the rule in `Election`, and the second then reads `before` beside `after`. The bug's script now gets `-TRYAGAIN`.
@@ -48,11 +60,9 @@ shared a transaction with, where it used to need only its own nodes and the topo
 - Once the cited shard has gone on and has forgotten the entries before its origin, only the position is compared, not the term.
 - Citations are outside the models, whose faults never put back most of a group's disks. The checks run without them, and `conform` takes them off the messages.
 
-**The remainder.** A coordinator, or a message that is held up, may carry a yes across the whole restore. The other shards cite it only once they have decided, which is after the canvass.
-`known-issues/run B23` runs [a-lost-vote-is-counted-late.py](../known-issues/scripts/a-lost-vote-is-counted-late.py), which is expected to fail. It pauses the coordinator, and reads `old` beside `new`.
-
-**The fix left to try.** The canvass would have to be a durable fence in every shard, which each later leader learns and holds each decision to, before any read shows it. That was not tried.
-Asking for an old vote again would close only the script's route, and not that of a decision which is already on its way.
+**The remainder, and why it has no fix.** If all three disks of a shard go back, the writes since are gone. Where no other shard has acted on one, every node sees just what it would after a power cut, which must heal unattended.
+A coordinator that had the votes may confirm such a write even after the restore, since it can be paused between its last check and its reply. The write is then lost whole, like any other that the snapshots lack.
+`known-issues/run B23` runs [a-lost-vote-is-counted-late.py](../known-issues/scripts/a-lost-vote-is-counted-late.py), which shows that and is expected to fail. It cannot tell, and says so loudly, if it sees half of the write.
 
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
 with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the

@@ -1,4 +1,4 @@
-"""A coordinator is paused with one shard's yes in hand, while all three disks of that shard go back in place. No client may see half of the write.
+"""A coordinator is paused with one shard's yes in hand, while all three disks of that shard go back in place. A write that is confirmed must not be lost.
 
 Arguments: [control]      (the control restarts the three nodes on their own disks)
 """
@@ -15,7 +15,8 @@ cut([coordinator], second)
 # The first shard must not ask the second, not even through a socket that outlives its process.
 sh("nft 'add table inet r; add chain inet r c { type filter hook input priority 0; }; "
    "add rule inet r c ip saddr 127.0.1.1-127.0.1.3 ip daddr 127.0.1.4-127.0.1.6 meta l4proto tcp reject with tcp reset'")
-threading.Thread(target=lambda: say("MSET:", Client(coordinator, 90).call("MSET", a, "new", b, "new")), daemon=True).start()
+replies = []
+threading.Thread(target=lambda: replies.append(Client(coordinator, 90).call("MSET", a, "new", b, "new")), daemon=True).start()
 need(until(lambda: any(it["in_doubt"] for node in first for it in ask(node, "NODE")["replicas"]), 3, .02), "the first shard's vote")
 time.sleep(.2)
 pause(c, coordinator); c.kill(*first)
@@ -24,4 +25,5 @@ sh("nft delete table inet r")
 c.spawn(*first); insist(3, "GET", a)
 resume(c, coordinator); heal(); time.sleep(8)
 read = insist(3, "MGET", a, b, limit=20)
-finish(int(isinstance(read, list) and read[0] != read[1]), "the two keys hold", read)
+need(isinstance(read, list) and read[0] == read[1], "all of the write or none of it, but the keys hold %s" % (read,))
+finish(int(replies == ["OK"] and read[0] != "new"), "the write was answered", replies, "and the two keys hold", read)

@@ -95,10 +95,19 @@ public final class Handover {
    */
   public record Mismatch(Label label, Label taken, Optional<Span> owned) implements Message {}
 
-  /** A last {@link Parcel} or a {@link Receipt}, with all that its receiver then depends on. */
+  /**
+   * A last {@link Parcel} or a {@link Receipt}, with all that its receiver then depends on. The
+   * sender's own place comes first.
+   */
   public record Citable(Message message, List<Citation> cited) implements Message {
     public Citable {
       cited = List.copyOf(cited);
+    }
+
+    int sender() {
+      return message instanceof Receipt receipt
+          ? receipt.node()
+          : ((Parcel) message).parent().node();
     }
   }
 

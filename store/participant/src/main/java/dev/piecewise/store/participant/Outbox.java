@@ -7,6 +7,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Sizes;
@@ -128,6 +129,14 @@ final class Outbox {
       cited.merge(place.shard(), place, Citation::orLater);
       everCited.merge(place.shard(), place, Citation::orLater);
     }
+  }
+
+  Citation origin() {
+    return start.origin();
+  }
+
+  boolean citesMoreThan(Reach end) {
+    return everCited.containsKey(end.shard()) && end.lacks(everCited.get(end.shard()));
   }
 
   /** Sends a message that is durable now. If another shard may act on it, it says where. */

@@ -7,12 +7,14 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -41,6 +43,7 @@ public final class Participant implements Machine<Object> {
           Handover.PEER,
           ClockPoll.REPLICA,
           Relay.REPLICA,
+          Vouching.SHARD,
           Table.CLIENT);
 
   /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
@@ -147,6 +150,15 @@ public final class Participant implements Machine<Object> {
       question.put(context);
       return;
     }
+    if (message instanceof Vouching.Detour(var to, var passed)) {
+      context.send(to, passed);
+      return;
+    }
+    if (message instanceof Vouching.Doubt(var ends, int node, long round)) {
+      List<Integer> against = reign == null ? List.of() : reign.doubt(ends);
+      context.send(context.self(Log.REPLICA), new Log.Canvass(ends, against, node, round));
+      return;
+    }
     if (learnsFrom(message, context)) {
       return;
     }
@@ -237,6 +249,9 @@ public final class Participant implements Machine<Object> {
       case Reconciliation.Order order -> reign.take(order, context);
       case Handover.Message fromKin -> reign.take(fromKin, context);
       case ClockPoll.Reading reading -> reign.take(reading, context);
+      case Vouching.Question question -> reign.take(question, context);
+      case Vouching.Answer answer ->
+          reign.take(answer, context).forEach(it -> receive(it, context));
       case Relay.Answer(var answer) -> reign.take(answer, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }

@@ -5,13 +5,16 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.shard.Age;
+import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Cursors;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -38,6 +41,7 @@ final class Reign {
   private final OutcomeSearch outcomeSearch;
   private final Frontier frontier = new Frontier();
   private final Stall stall;
+  private final Vouchers vouchers;
   private final Duration patrolPeriod;
   private final List<Bytes> summary = new ArrayList<>(RowKeys.SUMMARY);
 
@@ -77,6 +81,7 @@ final class Reign {
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
     stall = new Stall(desk.outbox, settings.patience());
+    vouchers = new Vouchers(desk, settings);
     patrolPeriod = settings.patience().patrol();
     settings.upkeep().ifPresent(_ -> summary.addAll(RowKeys.UPKEEP));
   }
@@ -108,6 +113,7 @@ final class Reign {
   boolean isReadyFor(Object message) {
     boolean needsNoSlots =
         message instanceof Handover.Message
+            || message instanceof Vouching.Message
             || message instanceof Reconciliation.Inspect
             || message instanceof Reconciliation.Adopt
             || message instanceof Reconciliation.NoteLoss
@@ -155,8 +161,12 @@ final class Reign {
         }
       }
       case Shard.CitingDecide(var decide, var cited) -> {
-        cited.forEach(desk.outbox::cite);
-        take(decide, context);
+        if (!holdsKeys(decide.attempt())) {
+          take(decide, context);
+        } else if (vouchers.admits(decide.attempt(), request, cited, context)) {
+          cited.forEach(desk.outbox::cite);
+          take(decide, context);
+        }
       }
       case Shard.Decide decide -> {
         voting.abandon(decide.attempt());
@@ -199,8 +209,11 @@ final class Reign {
       }
       case Fellow.Resolved resolved -> decisions.heard(resolved, context);
       case Fellow.CitableStance(var resolved, var place) -> {
-        desk.outbox.cite(place);
-        decisions.heard(resolved, context);
+        if (holdsKeys(resolved.attempt())
+            && vouchers.admits(resolved, message, List.of(place), context)) {
+          desk.outbox.cite(place);
+          decisions.heard(resolved, context);
+        }
       }
       case Fellow.Forgotten forgotten -> decisions.heardForgotten(forgotten.attempt(), context);
       case Fellow.Settled settled -> forgetting.heard(settled);
@@ -226,17 +239,7 @@ final class Reign {
   void take(Handover.Message message, Context context) {
     switch (message) {
       case Handover.Receipt receipt -> splitting.take(receipt, context);
-      case Handover.Citable(Handover.Receipt receipt, var cited) -> {
-        // A split that can still be called off must not depend on its child.
-        if (splitting.isEndedBy(receipt)) {
-          cited.forEach(desk.outbox::cite);
-        }
-        splitting.take(receipt, context);
-      }
-      case Handover.Citable(var parcel, var cited) -> {
-        cited.forEach(desk.outbox::cite);
-        take(parcel, context);
-      }
+      case Handover.Citable citable -> take(citable, context);
       case Handover.Mismatch mismatch -> splitting.take(mismatch, context);
       case Handover.CheckPosition check -> {
         if (desk.admission.hasRoomToResolve()) {
@@ -256,6 +259,39 @@ final class Reign {
       }
     }
     moveOn(context);
+  }
+
+  private void take(Handover.Citable citable, Context context) {
+    // A split that can still be called off must not depend on its child.
+    if (citable.message() instanceof Handover.Receipt receipt && !splitting.isEndedBy(receipt)) {
+      take(receipt, context);
+    } else if (vouchers.admits(citable, context)) {
+      citable.cited().forEach(desk.outbox::cite);
+      take(citable.message(), context);
+    }
+  }
+
+  void take(Vouching.Question question, Context context) {
+    if (desk.admission.hasRoomToResolve()) {
+      var answer = new Vouching.Answer(question.name(), desk.outbox.origin());
+      desk.outbox.sendOnceConfirmed(
+          question.via(),
+          question.via().equals(question.asker())
+              ? answer
+              : new Vouching.Detour(question.asker(), answer));
+    }
+    moveOn(context);
+  }
+
+  /** Returns the messages that have waited for this answer. */
+  List<Object> take(Vouching.Answer answer, Context context) {
+    return vouchers.heard(answer, context);
+  }
+
+  /** Returns the shards that lack what it has acted on, even if it has yet to log that. */
+  List<Integer> doubt(List<Reach> ends) {
+    ends.forEach(end -> vouchers.doubt(end.shard()));
+    return ends.stream().filter(desk.outbox::citesMoreThan).map(Reach::shard).toList();
   }
 
   void take(Reconciliation.Order order, Context context) {
@@ -345,6 +381,11 @@ final class Reign {
     decisions.watch(Set.of(), context);
   }
 
+  /** If not, nothing that is said of the attempt changes the table. */
+  private boolean holdsKeys(Attempt attempt) {
+    return decisions.undecided().contains(attempt);
+  }
+
   private void resolve(Fellow.Resolve it, List<Integer> slots, Context context) {
     if (desk.admission.hasRoomToResolve()) {
       start(new Task.Challenge(it.attempt(), it.slot(), it.insists(), it.asker(), slots), context);
@@ -423,6 +464,8 @@ final class Reign {
   }
 
   private void inspect(Reconciliation.Inspect order, Context context) {
+    // A forced log goes on without a canvass.
+    vouchers.doubtAll();
     boolean owner = desk.estate.ownsAny();
     if (owner) {
       forgetting.restoreSeal(order.forgottenBelow(), context);
@@ -568,6 +611,7 @@ final class Reign {
 
   private void patrol(Context context) {
     patrolDue = false;
+    vouchers.patrol(decisions.undecided());
     decisions.patrol(context);
     voting.patrol(context);
     stall.patrol();

@@ -40,6 +40,9 @@ final class SteadyTable implements Machine<Object> {
   /** What it tells later reigns of a forced restart. */
   long forcedAt;
 
+  /** If set, other shards may cite it, as a log of this origin. */
+  Citation origin;
+
   /** While set, it commits nothing. */
   boolean stalled;
 
@@ -67,6 +70,7 @@ final class SteadyTable implements Machine<Object> {
     if (rows.containsKey(Table.TORN)) {
       reply(new Table.Torn(1), context);
     }
+    tellOrigin(context);
   }
 
   /** As if another replica had been elected. The writes that are not committed are lost. */
@@ -80,6 +84,13 @@ final class SteadyTable implements Machine<Object> {
     }
     if (forcedAt != 0) {
       reply(new Table.Begins(new Citation(0, 1, 1, 1, 1), List.of(), forcedAt), context);
+    }
+    tellOrigin(context);
+  }
+
+  private void tellOrigin(Context context) {
+    if (origin != null) {
+      reply(new Table.Begins(origin.at(reign, writes), List.of(), 0), context);
     }
   }
 

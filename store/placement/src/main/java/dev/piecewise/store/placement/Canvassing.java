@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.log.Reach;
 import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * history, and is not elected without {@link Corroboration}. But it may follow a fellow that has
  * kept running, so it counts as silent until all its fellows have answered, if it objects or if one
  * of them has kept running.
+ *
+ * <p>A leader may yet act on a citation that is on its way, unless it has been told of the canvass.
+ * So a shard that has kept running is awaited until its latest leader has answered, or all have.
  */
 final class Canvassing {
   private static final long SHORTEST_PAUSE_MILLIS = 100;
@@ -124,9 +128,18 @@ final class Canvassing {
             .map(Post.Objections::node)
             .filter(voters::contains)
             .toList();
-    return !silent.isEmpty() && 2 * (silent.size() + doubtful.size()) > voters.size()
-        ? Stream.concat(silent.stream(), doubtful.stream()).toList()
-        : List.of();
+    if (silent.isEmpty()) {
+      return List.of();
+    }
+    if (2 * (silent.size() + doubtful.size()) > voters.size()) {
+      return Stream.concat(silent.stream(), doubtful.stream()).toList();
+    }
+    return anyRuns && !includesLatestLeader(answers.values()) ? voters : List.of();
+  }
+
+  private static boolean includesLatestLeader(Collection<Post.Objections> answers) {
+    long term = answers.stream().mapToLong(Post.Objections::term).max().orElseThrow();
+    return answers.stream().anyMatch(it -> it.reigning() && it.term() == term);
   }
 
   private void ask(List<Integer> nodes, long millis, Context context) {

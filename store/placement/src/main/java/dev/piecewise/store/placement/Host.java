@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Member;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -238,10 +239,10 @@ public final class Host implements Machine<Object> {
       case Tenancy.Resuming(Reach reach) -> canvassing.await(reach, chart, context);
       case Post.Objections objections -> canvassing.hear(objections);
       case Post.Canvass(List<Reach> ends, int node, long round) -> {
-        var question = new Log.Canvass(ends, node, round);
-        for (int group : tenants.staying()) {
-          context.send(Log.REPLICA.at(context.self().node(), Group.nameOf(group)), question);
-        }
+        var question = new Vouching.Doubt(ends, node, round);
+        tenants.staying().stream()
+            .filter(group -> group != Group.DIRECTORY)
+            .forEach(shard -> context.send(Vouching.at(context.self().node(), shard), question));
       }
       case Tenancy.Left(int group) -> {
         corroboration.forget(group);

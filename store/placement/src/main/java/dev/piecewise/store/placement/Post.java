@@ -102,7 +102,14 @@ public final class Post {
   }
 
   /** The answer of one shard's replica on a node. */
-  public record Objections(List<Integer> against, boolean trusted, int shard, int node, long round)
+  public record Objections(
+      List<Integer> against,
+      boolean trusted,
+      long term,
+      boolean reigning,
+      int shard,
+      int node,
+      long round)
       implements ToHost {
     public Objections {
       against = List.copyOf(against);

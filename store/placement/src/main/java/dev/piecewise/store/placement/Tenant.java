@@ -56,11 +56,17 @@ public final class Tenant implements Machine<Object> {
       case Log.Holds(var place, int asker) ->
           context.send(Post.HOST.at(asker), new Post.Holds(place, context.self().node()));
       case Log.Resuming(var reach) -> tellHost(new Tenancy.Resuming(reach), context);
-      case Log.Objections(var against, boolean trusted, int asker, long round) ->
+      case Log.Objections it ->
           context.send(
-              Post.HOST.at(asker),
+              Post.HOST.at(it.node()),
               new Post.Objections(
-                  against, trusted, groupOf(context), context.self().node(), round));
+                  it.shards(),
+                  it.trusted(),
+                  it.term(),
+                  it.reigning(),
+                  groupOf(context),
+                  context.self().node(),
+                  it.round()));
       case Log.Resumed(List<Origin> origins) -> {
         if (!isShard(context) && !leaving) {
           context.send(context.self(Post.DIRECTORY), new Post.Resumed(origins));

@@ -85,7 +85,7 @@ class HostTest {
   @Test
   void aLogIsResumedOnceMostOfEachShardHaveAnsweredThisRound() {
     Host host = canvassingHost();
-    host.receive(new Post.Objections(List.of(), true, 0, 3, round() - 1), context());
+    host.receive(new Post.Objections(List.of(), true, 1, false, 0, 3, round() - 1), context());
     answer(host, 0, true);
     assertThat(outcomeAfterAPause(host)).isEmpty();
     answer(host, 3, true);
@@ -125,6 +125,23 @@ class HostTest {
   }
 
   @Test
+  void aRunningShardIsAwaitedUntilItsLatestLeaderHasAnswered() {
+    Host host = canvassingHost();
+    answerIn(1, false, 0, host);
+    answerIn(1, false, 3, host);
+    addressees.clear();
+    assertThat(outcomeAfterAPause(host)).isEmpty();
+    assertThat(addressees).contains(Post.HOST.at(0), Post.HOST.at(3), Post.HOST.at(4));
+
+    answerIn(2, true, 0, host);
+    answerIn(3, false, 3, host);
+    assertThat(outcomeAfterAPause(host)).isEmpty();
+
+    answerIn(3, true, 3, host);
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  @Test
   void afterAPowerCutOneSilentNodeDelaysNothing() {
     Host host = canvassingHost();
     answer(host, 0, false);
@@ -148,8 +165,15 @@ class HostTest {
     return host;
   }
 
+  /** Node 0 leads, if it has kept running. */
   private void answer(Host host, int node, boolean trusted, Integer... against) {
-    host.receive(new Post.Objections(List.of(against), trusted, 0, node, round()), context());
+    boolean reigning = trusted && node == 0;
+    host.receive(
+        new Post.Objections(List.of(against), trusted, 1, reigning, 0, node, round()), context());
+  }
+
+  private void answerIn(long term, boolean reigning, int node, Host host) {
+    host.receive(new Post.Objections(List.of(), true, term, reigning, 0, node, round()), context());
   }
 
   private long round() {

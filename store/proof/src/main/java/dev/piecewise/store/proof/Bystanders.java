@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.ClockPoll;
@@ -65,6 +66,7 @@ final class Bystanders {
             Handover.PEER,
             ClockPoll.REPLICA,
             Relay.REPLICA,
+            Vouching.SHARD,
             Table.CLIENT);
   }
 }

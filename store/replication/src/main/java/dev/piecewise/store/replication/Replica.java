@@ -14,6 +14,7 @@ import dev.piecewise.store.replication.Reminder.Plain;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * One replica of a log, at {@link Log#REPLICA} and {@link Raft#PEER}. It is a {@link Leader}, or a
@@ -244,9 +245,14 @@ public final class Replica implements Machine<Object> {
           onStandingChanged(context);
         }
       }
-      case Log.Canvass(var ends, int node, long round) -> {
+      case Log.Canvass(var ends, var against, int node, long round) -> {
+        List<Integer> shards =
+            Stream.concat(against.stream(), log.citations().missingFrom(ends).stream())
+                .distinct()
+                .toList();
+        boolean reigning = leader != null && client.isReigning();
         var answer =
-            new Log.Objections(log.citations().missingFrom(ends), self.isTrusted(), node, round);
+            new Log.Objections(shards, self.isTrusted(), self.term(), reigning, node, round);
         context.send(context.self(Log.OWNER), answer);
       }
       case Log.Canvassed outcome -> election.onCanvassed(outcome, context);

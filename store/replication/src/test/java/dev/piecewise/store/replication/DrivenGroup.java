@@ -205,7 +205,7 @@ final class DrivenGroup {
       boolean missesWrites = false;
       if (citing != null) {
         citing.objections.clear();
-        citing.nodes.forEach(node -> node.take(new Log.Canvass(List.of(end), id, 0)));
+        citing.nodes.forEach(node -> node.take(new Log.Canvass(List.of(end), List.of(), id, 0)));
         missesWrites =
             citing.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
       }

@@ -207,10 +207,16 @@ public final class Log {
     }
   }
 
-  /** From the owner, for a node: does this log depend on more than any of these others has? */
-  public record Canvass(List<Reach> ends, int node, long round) implements Request, AboutCitations {
+  /**
+   * For a node: does this log depend on more than any of these others has?
+   *
+   * @param against the shards that lack what its clients have acted on, and may yet propose
+   */
+  public record Canvass(List<Reach> ends, List<Integer> against, int node, long round)
+      implements Request, AboutCitations {
     public Canvass {
       ends = List.copyOf(ends);
+      against = List.copyOf(against);
     }
   }
 
@@ -262,8 +268,10 @@ public final class Log {
    * The answer to {@link Canvass}: the shards that lack what this replica cites.
    *
    * @param trusted false if it has restarted on a disk that may be of an abandoned history
+   * @param reigning whether its client leads in this term
    */
-  public record Objections(List<Integer> shards, boolean trusted, int node, long round)
+  public record Objections(
+      List<Integer> shards, boolean trusted, long term, boolean reigning, int node, long round)
       implements ToOwner, AboutCitations {
     public Objections {
       shards = List.copyOf(shards);

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.shard.model.Shards;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -109,10 +110,13 @@ public final class Participants {
     return real(founding, shard, settings, _ -> true);
   }
 
+  /** The models of a table cite nothing, so there is nothing to vouch for. */
   private static Piece real(
       ShardMap founding, ShardMap.Owner shard, Settings settings, Predicate<Interface<?>> served) {
     Interface<?>[] faces =
-        Participant.INTERFACES.stream().filter(served).toArray(Interface<?>[]::new);
+        Participant.INTERFACES.stream()
+            .filter(served.and(face -> !face.equals(Vouching.SHARD)))
+            .toArray(Interface<?>[]::new);
     Piece piece =
         Piece.real("participant")
             .bind(_ -> new Participant(founding, shard.shard(), settings), faces);
