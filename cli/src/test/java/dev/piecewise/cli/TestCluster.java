@@ -120,6 +120,10 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  public boolean runs(int node) {
+    return cluster.process(node).isPresent();
+  }
+
   public void pause(int node) {
     signal("STOP", node);
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DamagedDisk;
 import dev.piecewise.runtime.disk.DiskFault;
@@ -236,8 +237,16 @@ final class DataFolder implements AutoCloseable {
     ((RocksStore) stores.get(binding.storage())).adopt(ownerOf(binding, name), sorted);
   }
 
+  List<String> tablesOf(Interface<?> main) {
+    return ((RocksStore) stores.get(Storage.ROCKS_DB)).ownersAfter(ownerOf(main, ""));
+  }
+
   private static String ownerOf(Binding binding, String name) {
-    return binding.main().name() + "/" + name;
+    return ownerOf(binding.main(), name);
+  }
+
+  private static String ownerOf(Interface<?> main, String name) {
+    return main.name() + "/" + name;
   }
 
   void sync(Storage storage, Runnable done) {

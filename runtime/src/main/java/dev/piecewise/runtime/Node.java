@@ -261,6 +261,11 @@ public final class Node implements AutoCloseable {
     return folder.place();
   }
 
+  /** The names of the machines with this main interface that have ever stored a row in RocksDB. */
+  public List<String> tablesOf(Interface<?> main) {
+    return folder.tablesOf(main);
+  }
+
   /** See {@link NodeSettings#replicated}. */
   public boolean isReplicated() {
     return folder.isReplicated();

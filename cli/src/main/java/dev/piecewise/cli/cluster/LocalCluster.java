@@ -5,6 +5,7 @@ import dev.piecewise.cli.cluster.Status.Health;
 import dev.piecewise.store.server.node.Cargo;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.server.node.NodeReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -243,7 +244,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     boolean launched = false;
     try {
       var wanted = new ArrayList<>(ids);
-      List<Integer> silent = Survey.silentAmong(config, wanted);
+      List<Integer> silent = silentAmong(wanted);
       int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
       Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
       while (!silent.isEmpty()) {
@@ -258,7 +259,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
               Exit.FAILED, "node " + silent.getFirst() + " runs but does not answer its clients.");
         }
         Thread.sleep(POLL);
-        silent = Survey.silentAmong(config, wanted);
+        silent = silentAmong(wanted);
       }
       launched = true;
       return wanted.equals(ids);
@@ -270,6 +271,22 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         }
       }
     }
+  }
+
+  /** The original of a copied folder has its name and its ports, and answers in its place. */
+  private List<Integer> silentAmong(List<Integer> ids) {
+    Map<Integer, NodeReport> reports = Survey.reportsOf(config, ids);
+    reports.forEach(
+        (id, report) -> {
+          if (!report.data().equals(folder.data(id).toString())
+              && !new NodeProcess(folder, id).isFolderInUse()) {
+            throw new Exit(
+                Exit.BAD_INPUT,
+                "the port of node %d is in use by the node that runs on %s: stop that first."
+                    .formatted(id, report.data()));
+          }
+        });
+    return ids.stream().filter(id -> !reports.containsKey(id)).toList();
   }
 
   /**

@@ -42,7 +42,8 @@ public final class MoveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (!shard.matches("\\d{1,9}|directory")) {
+    if (!shard.equals("directory")
+        && !(shard.matches("\\d{1,10}") && Long.parseLong(shard) <= Integer.MAX_VALUE)) {
       throw new Exit(Exit.BAD_INPUT, "there is no shard " + shard + ".");
     }
     int id = Group.idOf(shard);

@@ -118,11 +118,19 @@ public final class RecoverCommand implements Callable<Integer> {
     progress.println("Every shard has a leader.");
     progress.flush();
     ShardReconciliation.Report reconciliation =
-        ShardReconciliation.run(cluster, secret, recovery, deadline);
+        ShardReconciliation.run(
+            cluster,
+            secret,
+            recovery,
+            deadline,
+            line -> {
+              progress.println(line);
+              progress.flush();
+            });
     if (json) {
       out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
-    } else {
-      reconciliation.sentences().forEach(out::println);
+    } else if (reconciliation.done()) {
+      out.println(reconciliation.conclusion());
     }
     if (!reconciliation.done()) {
       throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");

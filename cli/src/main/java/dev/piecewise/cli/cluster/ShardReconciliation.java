@@ -12,8 +12,8 @@ import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * The last step of {@code recover}, once every shard has a leader: gives each slot one owner again,
@@ -45,39 +46,40 @@ final class ShardReconciliation {
    * @param obstacle null if it is done, and otherwise why it stopped
    */
   record Report(boolean done, String obstacle, List<Slots> slots, List<Transaction> transactions) {
-    List<String> sentences() {
-      var lines = new ArrayList<String>();
-      slots.forEach(repair -> lines.add(describe(repair)));
-      transactions.forEach(transaction -> lines.add(describe(transaction)));
-      if (done) {
-        lines.add(
-            "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
-                .formatted(transactions.stream().filter(Transaction::guessed).count()));
-      }
-      return lines;
+    String conclusion() {
+      return "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
+          .formatted(transactions.stream().filter(Transaction::guessed).count());
     }
   }
 
   private final Survey cluster;
   private final Secret secret;
+  private final Consumer<String> progress;
+  private final Set<UnrecordedSplit> announced = new HashSet<>();
   private final String runId = UUID.randomUUID().toString();
   private final Set<Slots> slots = new LinkedHashSet<>();
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
   private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
   private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
-  private ShardReconciliation(Survey cluster, Secret secret) {
+  private ShardReconciliation(Survey cluster, Secret secret, Consumer<String> progress) {
+    this.progress = progress;
     this.cluster = cluster;
     this.secret = secret;
   }
 
   /** Goes through the nodes that answered the survey, and changes to the next if one fails. */
-  static Report run(Survey cluster, Secret secret, ForcedRecovery recovery, Instant deadline)
+  static Report run(
+      Survey cluster,
+      Secret secret,
+      ForcedRecovery recovery,
+      Instant deadline,
+      Consumer<String> progress)
       throws InterruptedException {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     }
-    return new ShardReconciliation(cluster, secret).runUntil(deadline, recovery);
+    return new ShardReconciliation(cluster, secret, progress).runUntil(deadline, recovery);
   }
 
   private Report runUntil(Instant deadline, ForcedRecovery recovery) throws InterruptedException {
@@ -94,8 +96,7 @@ final class ShardReconciliation {
       if (answer.isEmpty()) {
         failures++;
       } else {
-        slots.addAll(answer.get().slots());
-        answer.get().transactions().forEach(it -> transactions.put(it.attempt(), it));
+        tell(answer.get());
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
           return report(null);
@@ -110,6 +111,19 @@ final class ShardReconciliation {
       Thread.sleep(PAUSE);
     }
     return report("the time ran out while reconciling shards " + waitingFor + recovery.namesakes());
+  }
+
+  /** At once, since this run may be interrupted, and the next would not find what it has mended. */
+  private void tell(ReconciliationReport news) {
+    news.slots().stream().filter(slots::add).forEach(it -> progress.accept(describe(it)));
+    for (Transaction transaction : news.transactions()) {
+      if (!transaction.equals(transactions.put(transaction.attempt(), transaction))) {
+        progress.accept(describe(transaction));
+      }
+    }
+    news.unrecordedSplits().stream()
+        .filter(announced::add)
+        .forEach(it -> progress.accept(describe(it)));
   }
 
   /**
@@ -150,6 +164,13 @@ final class ShardReconciliation {
   private Report report(String obstacle) {
     return new Report(
         obstacle == null, obstacle, List.copyOf(slots), List.copyOf(transactions.values()));
+  }
+
+  private static String describe(UnrecordedSplit split) {
+    return ("The topology lacks the split of shard %d at slot %d. If it was lost it is made again,"
+            + " and unless the table of shard %d has survived, the keys from that slot on may"
+            + " be GONE.")
+        .formatted(split.shard(), split.at(), split.child());
   }
 
   private static String describe(Slots repair) {

@@ -161,10 +161,10 @@ public record Survey(
   }
 
   /** Asks only these nodes, so that no other one's silence costs time. */
-  static List<Integer> silentAmong(ClusterConfig config, List<Integer> ids) {
+  static Map<Integer, NodeReport> reportsOf(ClusterConfig config, List<Integer> ids) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     askAll(config, ids, SILENCE, reports);
-    return ids.stream().filter(id -> !reports.containsKey(id)).toList();
+    return reports;
   }
 
   public Status status() {

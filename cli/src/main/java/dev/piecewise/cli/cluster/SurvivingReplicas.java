@@ -28,24 +28,17 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
 
   /**
    * Marks the groups that others wait for. Such a shard may have served and been split since its
-   * loss, so its descendants are marked too. Only one that waits for it in vain, though it
-   * survives, is known to be older.
+   * loss, so its descendants are marked too. Even one that waits for it may be younger than an
+   * earlier loss.
    */
   static List<SurvivingReplicas> withTheMissed(
       List<SurvivingReplicas> groups, Map<Integer, Integer> parents) {
     var missed = new HashSet<Integer>();
     for (int cited : groups.stream().flatMap(it -> it.awaited().stream()).distinct().toList()) {
-      boolean survives =
-          groups.stream()
-              .anyMatch(
-                  it ->
-                      it.group.group() == cited
-                          && !it.logs.stream().allMatch(SurvivingReplicas::isBlank));
       var heirs = new ArrayList<>(List.of(cited));
       for (int next = 0; next < heirs.size(); next++) {
         for (SurvivingReplicas shard : groups) {
-          if (heirs.get(next).equals(parents.get(shard.group.group()))
-              && !(survives && shard.awaited().contains(cited))) {
+          if (heirs.get(next).equals(parents.get(shard.group.group()))) {
             heirs.add(shard.group.group());
           }
         }

@@ -355,7 +355,9 @@ class RecoverTest {
 
       cluster.await("the topology lacks the splits", it -> it.shards().size() == 1);
 
-      assertThat(recover(cluster).out()).doesNotContain("had lost slots", "stale copy");
+      assertThat(recover(cluster).out())
+          .doesNotContain("had lost slots", "stale copy")
+          .contains("The topology lacks the split of shard 0 at slot 8192");
 
       assertAllRead(cluster, 0);
     }

@@ -10,6 +10,7 @@ import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.cli.cluster.Status.Life;
+import dev.piecewise.store.contracts.shard.Resharding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -227,6 +228,69 @@ class RestoreTest {
           .contains("Shard 0 restarts from node 0", "latest writes may be lost");
       assertAllRead(cluster, 1);
       cluster.awaitHealthy();
+    }
+  }
+
+  /** The two have most of the directory, in an era that the backup knows nothing of. */
+  @Test
+  void nodesThatARecoveryHasGivenUpDoNotOverruleItWhenTheyWake() throws Exception {
+    List<Integer> all = List.of(0, 1, 2);
+    try (var cluster = TestCluster.start(dir, all.size(), 1, STILL)) {
+      backUp(cluster, "monday", all);
+      startAll(cluster);
+      cluster.kill(2);
+      cluster.await("the others serve", it -> it.shards().getFirst().leader() != null);
+      set(cluster, "tuesday");
+      List.of(0, 1).forEach(cluster::pause);
+      Snapshot.putBack(backups.resolve("monday-2"), cluster.data(2));
+      cluster.start(2);
+      recover(cluster, "--lost", "0,1");
+      write(cluster, 2);
+
+      List.of(0, 1).forEach(cluster::resume);
+
+      cluster.await("the two have stopped", _ -> !cluster.runs(0) && !cluster.runs(1));
+      assertAllRead(cluster, 2);
+    }
+  }
+
+  @Test
+  void aCopyIsNotTakenToRunWhileItsOriginalDoes() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1, STILL)) {
+      cluster.killAll();
+      Path copy = backups.resolve("copy");
+      DurabilityTest.copy(dir, copy);
+      startAll(cluster);
+
+      Verb.run("up", "--dir", copy).isRefused("in use by the node that runs on " + cluster.data(0));
+    }
+  }
+
+  /** Only node 3's table is left of the first child, so the cluster needs no recovery. */
+  @Test
+  void aNewChildNeverMeetsTheTableOfAForgottenOne() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance", "--save-every=2")) {
+      backUp(cluster, "monday", List.of(0, 1, 2, 3));
+      startAll(cluster);
+      cluster.run("split", 0).succeeds();
+      cluster.run("move", 1, "--to", "1,2,3").succeeds();
+      write(cluster, 0);
+      cluster.killAll();
+      for (int node : List.of(0, 1, 2)) {
+        Snapshot.putBack(backups.resolve("monday-" + node), cluster.data(node));
+      }
+      Folders.erase(cluster.data(3).resolve("log"));
+      DurabilityTest.copy(backups.resolve("monday-3/log"), cluster.data(3).resolve("log"));
+      startAll(cluster);
+      write(cluster, 0);
+
+      cluster.run("split", 0).succeeds();
+
+      int child =
+          cluster.await("the split shows", it -> it.shards().size() == 2).shards().getLast().id();
+      assertThat(child).isGreaterThanOrEqualTo(Resharding.FIRST_UNRELATED_CHILD);
+      cluster.run("move", child, "--to", "1,2,3").succeeds();
+      assertAllRead(cluster, 3);
     }
   }
 

@@ -170,11 +170,11 @@ class SurvivingReplicasTest {
     assertThat(replicas.best().orElseThrow().node()).isZero();
   }
 
-  /** Shard 1 cites what shard 0 has lost, so it was split off before that loss. */
+  /** Shard 1 cites what shard 0 has lost, but may have been split off after an earlier loss. */
   @Test
   void theShardsThatMayHaveBeenSplitOffSinceALossShareIt() {
     assertThat(missedIfShardZeroHas(List.of(log(0, 1, new Origin(0, 0, 0, 0, 0, false)))))
-        .containsExactly(0, 2, 3);
+        .containsExactly(0, 1, 2, 3, 4);
   }
 
   @Test

@@ -111,6 +111,10 @@ final class Families implements AutoCloseable {
     return family;
   }
 
+  List<String> names() {
+    return List.copyOf(byOwner.keySet());
+  }
+
   List<ColumnFamilyHandle> all() {
     return List.copyOf(byOwner.values());
   }

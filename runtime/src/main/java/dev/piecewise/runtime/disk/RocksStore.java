@@ -109,6 +109,15 @@ public final class RocksStore implements DiskStore {
         rows, encoders::get, reminder -> flush(List.of(rows), () -> synced.accept(reminder)));
   }
 
+  /** The rest of the name of each owner that begins so, and has ever stored a row. */
+  public List<String> ownersAfter(String prefix) {
+    return families.names().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .sorted()
+        .toList();
+  }
+
   /** Makes a copy of a {@link RowSorter}'s file the first rows of an unused disk, durably. */
   public void adopt(String owner, Path sorted) {
     if (owners.containsKey(owner) || families.find(owner) != null) {

@@ -54,7 +54,7 @@ class FlippedBytesTest {
   /** What the scrub lets pass must not surprise the next start. */
   @ParameterizedTest
   @EnumSource
-  void theScrubOfARunningStoreFindsAllThatAStartWould(StoreKind kind) throws IOException {
+  void theScrubOfARunningStoreFindsAllThatAStartWould(StoreKind kind) throws Exception {
     Path running = folder.resolve("running");
     // The first life ends with a block that vouches for the last write.
     try (DiskStore store = kind.open(running, failures::add)) {
@@ -62,6 +62,9 @@ class FlippedBytesTest {
     }
     int reported = 0;
     try (DiskStore store = kind.open(running, failures::add)) {
+      if (kind == StoreKind.ROCKS_DB) {
+        awaitPurgeOfEarlierLife(running);
+      }
       for (Path file : filesIn(running)) {
         for (long position : placesIn(file)) {
           flip(file, position);
@@ -117,6 +120,18 @@ class FlippedBytesTest {
     assertThat(failures).isEmpty();
   }
 
+  /** RocksDB deletes the write-ahead log and the manifest of its last life in the background. */
+  private static void awaitPurgeOfEarlierLife(Path store) throws Exception {
+    for (String names : List.of(".*\\.log", "MANIFEST-.*")) {
+      while (filesIn(store).stream()
+              .filter(it -> it.getFileName().toString().matches(names))
+              .count()
+          > 1) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
   private void fill(DiskStore store) {
     Disk disk = store.disk(OWNER, _ -> {});
     for (int write = 1; write <= WRITES; write++) {
@@ -140,8 +155,7 @@ class FlippedBytesTest {
 
   /** Anywhere, near either end, and where a page begins, since most of a small log is padding. */
   private List<Long> placesIn(Path file) throws IOException {
-    // This is 0 for the empty log of an earlier life, which RocksDB may have deleted meanwhile.
-    long size = file.toFile().length();
+    long size = Files.size(file);
     var places = new ArrayList<Long>();
     for (int flip = 0; flip < FLIPS_FOR_EACH_FILE && size > 0; flip++) {
       long near = random.nextLong(Math.min(size, 64));

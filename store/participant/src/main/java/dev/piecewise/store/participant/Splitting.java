@@ -109,7 +109,9 @@ final class Splitting {
       context.mark("repeated a split that the topology lost");
       begin(desk.estate.giftFrom(order.at()).get().slots(), order.child(), epoch, context);
       director = order.director();
-    } else if (desk.estate.isClosed(epoch) || !desk.estate.heldSlots().canSplitAt(order.at())) {
+    } else if (desk.estate.isClosed(epoch)
+        || !desk.estate.heldSlots().canSplitAt(order.at())
+        || desk.estate.heldSlots().last() < order.reach()) {
       callOff(epoch, order.director(), context);
     } else if (mayCopyFrom(order.at())) {
       begin(desk.estate.heldSlots().from(order.at()), order.child(), epoch, context);

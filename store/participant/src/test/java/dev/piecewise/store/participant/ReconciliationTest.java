@@ -371,6 +371,23 @@ class ReconciliationTest {
     assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
   }
 
+  /** The topology would give that child the slots of the lost one too. */
+  @Test
+  void norIsItsParentSplitAtALowerSlotMeanwhile() {
+    splitAndOverwrite();
+    store.reports.clear();
+    var child =
+        new ShardMap.Owner(
+            Resharding.FIRST_UNRELATED_CHILD, List.of(Simulation.FIRST_FOLLOWER), 99);
+    var director = SimulatedStore.SELF.as(Resharding.DIRECTOR);
+
+    outside()
+        .send(Resharding.at(0, 0), new Resharding.Split(99, 100, UPPER.last(), child, director));
+    pass(1);
+
+    assertThat(store.reports).containsExactly(new Resharding.SplitOff(0, 99));
+  }
+
   /** Shard 1 is the child, under an epoch that was never used. */
   private ShardMap.Range orderSplit(Span slots, Reconciler reconciler) {
     long epoch = 100;

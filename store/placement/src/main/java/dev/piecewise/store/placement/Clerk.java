@@ -133,8 +133,9 @@ final class Clerk {
    * earlier recovery that is itself forgotten, and so ids are then drawn by lot.
    */
   private int newChildOf(int parent, boolean standsIn) {
-    if (!register.mayHaveLostSplits()) {
-      return chart().nextChildOf(parent);
+    int counted = chart().nextChildOf(parent);
+    if (!register.mayHaveLostSplits() && !roll.hasStrayTableOf(counted)) {
+      return counted;
     }
     long lot = ((register.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L) >>> 32;
     int first = standsIn ? FIRST_STAND_IN : Resharding.FIRST_UNRELATED_CHILD;

@@ -58,6 +58,7 @@ public final class Directory implements Machine<Object> {
       }
       case Post.Forward(Placement.Ask ask) -> reign.take(ask, context);
       case Post.Echo echo -> reign.hear(echo);
+      case Post.StrayTables strays -> reign.hear(strays);
       case Post.Recalled recalled -> reign.recall(recalled, context);
       case Resharding.Report report -> reign.hear(report, context);
       default -> throw new UnexpectedInput("the directory does not take " + message);

@@ -2,6 +2,7 @@ package dev.piecewise.store.placement;
 
 import dev.piecewise.store.contracts.log.Origin;
 import dev.piecewise.store.contracts.placement.Chart;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  * has shown that it has no later chart. A later chart that turns up afterwards and lacks that era
  * is from a history which was abandoned, as when the cluster was put back to a backup.
  *
- * @param eras the latest, oldest first
+ * @param eras the latest, and the last forced one, oldest first
  */
 public record Eras(List<Era> eras) {
   public static final Eras NONE = new Eras(List.of());
@@ -41,8 +42,24 @@ public record Eras(List<Era> eras) {
     }
     boolean forced = unnamed.stream().anyMatch(Origin::forced);
     var era = new Era(unnamed.getFirst(), chart.members().size(), forced);
-    int dropped = eras.size() < MOST_ERAS ? 0 : 1;
-    return new Eras(Stream.concat(eras.stream().skip(dropped), Stream.of(era)).toList());
+    var kept = new ArrayList<>(eras);
+    kept.add(era);
+    if (kept.size() > MOST_ERAS) {
+      // An operator's last word holds however often the cluster has restarted since.
+      boolean isLastForced =
+          kept.getFirst().forced() && kept.stream().skip(1).noneMatch(Era::forced);
+      kept.remove(isLastForced ? 1 : 0);
+    }
+    return new Eras(kept);
+  }
+
+  /** Whether an operator has chosen this history since it and the other were last one. */
+  boolean wasForcedSince(Eras other) {
+    return since(other).anyMatch(Era::forced);
+  }
+
+  private Stream<Era> since(Eras other) {
+    return eras.reversed().stream().takeWhile(era -> !other.eras.contains(era));
   }
 
   /** A random number that another history is unlikely to have. */
@@ -69,8 +86,6 @@ public record Eras(List<Era> eras) {
    */
   boolean yieldsTo(Eras other, Chart theirs) {
     return other.includes(this)
-        || eras.reversed().stream()
-            .takeWhile(era -> !other.eras.contains(era))
-            .allMatch(era -> !era.forced() && era.nodes() < theirs.members().size());
+        || since(other).allMatch(era -> !era.forced() && era.nodes() < theirs.members().size());
   }
 }

@@ -64,13 +64,16 @@ final class Foreman {
           tell(group, new Resharding.Weigh(self), context);
         }
       }
-      case Group.Receiving(int parent, int at) ->
-          tell(
-              register.committed().group(parent).orElseThrow(),
-              roll.hasLostANode(group)
-                  ? new Resharding.CallOff(group.epoch(), group.id(), self)
-                  : new Resharding.Split(group.epoch(), at, group.owner(), self),
-              context);
+      case Group.Receiving(int id, int at) -> {
+        Group parent = register.committed().group(id).orElseThrow();
+        int last = parent.share().orElseThrow().slots().last();
+        tell(
+            parent,
+            roll.hasLostANode(group)
+                ? new Resharding.CallOff(group.epoch(), group.id(), self)
+                : new Resharding.Split(group.epoch(), at, last, group.owner(), self),
+            context);
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
@@ -41,7 +42,9 @@ import java.util.TreeMap;
  * {@link TopologySync}.
  *
  * <p>A disk may even be from a history that the cluster has abandoned. {@link Eras} keep its chart
- * from spreading, and the directory then has it replaced.
+ * from spreading, and the directory then has it replaced. If a recovery has left whole nodes
+ * behind, those may have a directory too. They are {@linkplain Chart#isOutsider outsiders}. What
+ * they say of the history that was given up is ignored, and they are sent to the true directory.
  */
 public final class Host implements Machine<Object> {
   /** What a host serves, the main interface first. */
@@ -54,13 +57,15 @@ public final class Host implements Machine<Object> {
    * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
    * @param foundingConfirmed whether the operator, or most nodes, have named its folder's founding
    * @param readers the node's coordinators
+   * @param tables the groups of which the node has ever stored a table
    */
   public record Setting(
       Chart seed,
       boolean foundingConfirmed,
       Member.Addresses addresses,
       List<Ref<ShardMap>> readers,
-      List<Ref<Chart>> watchers) {}
+      List<Ref<Chart>> watchers,
+      List<Integer> tables) {}
 
   /**
    * For operators.
@@ -90,6 +95,9 @@ public final class Host implements Machine<Object> {
   private final Tenants tenants = new Tenants();
   private final Corroboration corroboration = new Corroboration();
   private final Canvassing canvassing = new Canvassing();
+
+  /** The outsiders that it has heard of since the last tick. */
+  private final TreeSet<Integer> outsiders = new TreeSet<>();
 
   private Chart chart = Chart.NONE;
   private long durable = Chart.NONE.epoch();
@@ -162,7 +170,7 @@ public final class Host implements Machine<Object> {
       sync.askAll(chart, context);
     }
     report(context);
-    tellTheRemoved(context);
+    tellOutsiders(context);
     context.setTimer(new Tick(), settings.tick());
   }
 
@@ -172,8 +180,21 @@ public final class Host implements Machine<Object> {
       return;
     }
     switch (message) {
-      case Post.News news -> hear(news, false, context);
+      case Post.News news when isGivenUp(news.leader(), news.eras()) ->
+          outsiders.add(news.leader());
+      case Post.QueryReply reply when isGivenUp(reply.node(), reply.news().eras()) ->
+          outsiders.add(reply.node());
+      case Post.News news -> {
+        news.changes().group(Group.DIRECTORY).stream()
+            .flatMap(directory -> directory.hosts().stream())
+            .filter(node -> isGivenUp(node, news.eras()))
+            .forEach(outsiders::add);
+        hear(news, false, context);
+      }
       case Post.Query(int node, long known, long incarnation) -> {
+        if (isGivenUp(node, Eras.NONE)) {
+          outsiders.add(node);
+        }
         var reply = new Post.QueryReply(context.self().node(), incarnation, hearsay(known));
         context.send(Post.HOST.at(node), reply);
         // A host without a chart may have had this node's answer before it had one.
@@ -271,7 +292,7 @@ public final class Host implements Machine<Object> {
         reportedTo = leader;
         leader = Post.HEARSAY;
         report(context);
-        tellTheRemoved(context);
+        tellOutsiders(context);
         if (sync != null) {
           sync.tick();
           takeTheSeedIfNobodyHasAChart(context);
@@ -284,6 +305,11 @@ public final class Host implements Machine<Object> {
       }
       default -> Machine.super.remind(reminder, context);
     }
+  }
+
+  /** Whether this is an outsider, with a history that an operator has given up for this one. */
+  private boolean isGivenUp(int node, Eras theirs) {
+    return node != Post.HEARSAY && chart.isOutsider(node) && eras.wasForcedSince(theirs);
   }
 
   /** Returns whether its chart is now at least as recent as the news. */
@@ -417,6 +443,13 @@ public final class Host implements Machine<Object> {
     if (context.isDiskHung()) {
       return;
     }
+    if (!chart.equals(Chart.NONE) && !chart.isRecovered()) {
+      List<Integer> strays =
+          setting.tables().stream().filter(id -> chart.group(id).isEmpty()).toList();
+      if (!strays.isEmpty()) {
+        tell(new Post.StrayTables(strays), context);
+      }
+    }
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = tenants.kept(chart, self);
@@ -426,14 +459,17 @@ public final class Host implements Machine<Object> {
   /**
    * A removed node may boot from an old disk on which it knows only other removed nodes, and would
    * then take the silence for a power cut. It must hear better before its {@link TopologySync}
-   * ends. Every host tells it, since it may reach only one.
+   * ends. Every host tells it, since it may reach only one. A node of a history that was given up
+   * believes only the directory, so it is told where that is.
    */
-  private void tellTheRemoved(Context context) {
-    for (int node : chart.removedAtTheirOwnAddress()) {
-      if (node != context.self().node()) {
-        context.send(Post.HOST.at(node), hearsay(Chart.NONE.epoch()));
-      }
+  private void tellOutsiders(Context context) {
+    outsiders.addAll(chart.removedAtTheirOwnAddress());
+    outsiders.remove(context.self().node());
+    int named = eras.wasForcedSince(Eras.NONE) ? reportedTo : Post.HEARSAY;
+    for (int node : outsiders) {
+      context.send(Post.HOST.at(node), news(Chart.NONE.epoch(), named));
     }
+    outsiders.clear();
   }
 
   private void askAround(Context context) {
@@ -450,8 +486,11 @@ public final class Host implements Machine<Object> {
   }
 
   private Post.News hearsay(long known) {
-    return new Post.News(
-        chart.fingerprint(), chart.since(known), Post.HEARSAY, Optional.empty(), eras);
+    return news(known, Post.HEARSAY);
+  }
+
+  private Post.News news(long known, int named) {
+    return new Post.News(chart.fingerprint(), chart.since(known), named, Optional.empty(), eras);
   }
 
   private List<Integer> directory() {

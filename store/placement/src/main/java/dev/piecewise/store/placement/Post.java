@@ -52,6 +52,16 @@ public final class Post {
     }
   }
 
+  /**
+   * Comes before a {@link Report}, from a host with tables of groups that its chart lacks. The
+   * topology may have gone back to before a split, and its child's id must not be used again.
+   */
+  public record StrayTables(List<Integer> groups) implements ToDirectory {
+    public StrayTables {
+      groups = List.copyOf(groups);
+    }
+  }
+
   public record Forward(Placement.Ask ask) implements ToDirectory {}
 
   /** The whole chart of a host that has had older {@link News}, or news of another era. */
@@ -71,7 +81,7 @@ public final class Post {
    * What a committed chart has beyond some epoch.
    *
    * @param fingerprint that of the whole chart, which a receiver must arrive at
-   * @param leader the directory's leader, who sent this, or {@link #HEARSAY}
+   * @param leader the directory's leader, or {@link #HEARSAY}. A host names it only to outsiders
    * @param freshFor no later chart had been shown to anyone when this incarnation started
    */
   public record News(

@@ -25,9 +25,6 @@ final class Register {
   /** Beyond this, only the tasks that are under way may add writes, and they are few. */
   private static final int MOST_UNWRITTEN = 64;
 
-  /** Far more changes than every surviving node can have missed. */
-  private static final long EPOCHS_SKIPPED = 1 << 20;
-
   /** A write on its way, with what it will make true and what may then be said. */
   private record Unwritten(Chart chart, Eras eras, List<Post.Relay> answers) {}
 
@@ -103,14 +100,14 @@ final class Register {
 
   /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */
   void skipEpochs() {
-    long epoch = draft.epoch() + EPOCHS_SKIPPED;
+    long epoch = draft.epoch() + Chart.EPOCHS_SKIPPED;
     Member any = draft.members().getFirst();
     put(new Member(any.id(), epoch, any.addresses(), any.role(), any.presence()));
   }
 
   /** Whether there has been a recovery, so that the chart may lack splits that were made. */
   boolean mayHaveLostSplits() {
-    return draft.epoch() >= EPOCHS_SKIPPED || draftEras.eras().stream().anyMatch(Eras.Era::forced);
+    return draft.isRecovered() || draftEras.eras().stream().anyMatch(Eras.Era::forced);
   }
 
   /** Stamps the group with the next epoch. */

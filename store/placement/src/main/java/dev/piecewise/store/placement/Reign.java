@@ -112,6 +112,10 @@ final class Reign {
     }
   }
 
+  void hear(Post.StrayTables strays) {
+    roll.noteTablesOf(strays.groups());
+  }
+
   void hear(Post.Echo echo) {
     tasks.hear(echo);
   }

@@ -4,6 +4,7 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What one reign has heard from the hosts. It starts out taking nobody for down, except removed
@@ -18,6 +19,9 @@ final class Roll {
 
   /** The highest epoch that each node has been ready for. Absent until it reports. */
   private final TreeMap<Integer, Long> ready = new TreeMap<>();
+
+  /** The groups of which some host has a table, though its chart lacked them. */
+  private final TreeSet<Integer> strayTables = new TreeSet<>();
 
   Roll(Register register, PlacementSettings.Patience patience) {
     this.register = register;
@@ -37,6 +41,14 @@ final class Roll {
       silence.remove(node);
     }
     return readier;
+  }
+
+  void noteTablesOf(List<Integer> groups) {
+    strayTables.addAll(groups);
+  }
+
+  boolean hasStrayTableOf(int group) {
+    return strayTables.contains(group);
   }
 
   void tick(int nodes) {

@@ -15,7 +15,9 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -31,11 +33,17 @@ class AbandonedChartTest {
           ALL.stream().map(AbandonedChartTest::member).toList(), ALL, ShardMap.even(List.of(ALL)));
   private static final Eras WEDNESDAY =
       new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 7, 0, false), ALL.size(), false)));
+  private static final Eras TUESDAY =
+      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 6, 0, false), ALL.size(), false)));
+  private static final Eras RECOVERED =
+      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 8, 0, true), ALL.size(), true)));
 
+  private final Map<Object, Object> lastSent = new HashMap<>();
   private final TreeMap<Bytes, Object> rows = new TreeMap<>(Host.foundingRows(split(100), SELF));
   private final List<Object> toldToChild = new ArrayList<>();
   private final Context context = context();
   private Host host;
+  private Object tick;
 
   @Test
   void aChartWithTheSameEpochsAndNodesIsReplacedToo() {
@@ -57,6 +65,56 @@ class AbandonedChartTest {
     assertThat(toldToChild).doesNotContain(new Tenancy.Leave(true));
   }
 
+  @Test
+  void aDirectoryThatARecoveryHasLeftBehindIsNotBelieved() {
+    int joinedOnTuesday = ALL.size();
+    Chart recovered = recoverOnMonday();
+
+    Chart tuesday = split(200);
+    host.receive(
+        new Post.News(
+            tuesday.fingerprint(), tuesday, joinedOnTuesday, Optional.of(INCARNATION), TUESDAY),
+        context);
+
+    assertThat(host.status().chart()).isEqualTo(recovered);
+    assertThat(recovered.isOutsider(joinedOnTuesday)).isTrue();
+    assertThat(MONDAY.isOutsider(joinedOnTuesday)).as("it may just have joined").isFalse();
+  }
+
+  @Test
+  void itsNodesAreToldWhereTheTrueOneIs() {
+    int joinedOnTuesday = ALL.size();
+    recoverOnMonday();
+
+    host.receive(new Post.Query(joinedOnTuesday, 4, INCARNATION), context);
+    host.remind(tick, context);
+
+    assertThat(lastSent.get(Post.HOST.at(joinedOnTuesday)))
+        .isInstanceOfSatisfying(Post.News.class, news -> assertThat(news.leader()).isZero());
+  }
+
+  @Test
+  void aRecoveryIsRememberedAfterAnyNumberOfRestarts() {
+    Eras eras = RECOVERED;
+    for (int restart = 0; restart < 40; restart++) {
+      eras = eras.naming(List.of(new Origin(10 + restart, 0, 0, restart, 0, false)), MONDAY);
+    }
+    assertThat(eras.wasForcedSince(TUESDAY)).isTrue();
+  }
+
+  private Chart recoverOnMonday() {
+    Member first = member(0);
+    long epoch = Chart.EPOCHS_SKIPPED;
+    var stamped = new Member(0, epoch, first.addresses(), first.role());
+    Chart chart = MONDAY.with(new Chart(epoch, List.of(stamped), List.of()));
+    var news = new Post.News(chart.fingerprint(), chart, 0, Optional.of(INCARNATION), RECOVERED);
+    for (int life = 0; life < 2; life++) {
+      start();
+      host.receive(news, context);
+    }
+    return chart;
+  }
+
   private void restartAfterHearing(Chart chart) {
     start();
     host.receive(
@@ -68,7 +126,8 @@ class AbandonedChartTest {
     toldToChild.clear();
     host =
         new Host(
-            new Host.Setting(MONDAY, true, member(SELF).addresses(), List.of(), List.of()),
+            new Host.Setting(
+                MONDAY, true, member(SELF).addresses(), List.of(), List.of(), List.of()),
             PlacementSettings.production(60, Optional.empty()));
     host.start(context);
   }
@@ -115,8 +174,12 @@ class AbandonedChartTest {
               case "incarnation" -> INCARNATION;
               case "isDiskHung" -> false;
               case "create" -> Tenancy.TENANT.at(SELF, (String) arguments[1]);
-              case "send" -> arguments[0].equals(child) && toldToChild.add(arguments[1]);
-              case "setTimer", "mark" -> null;
+              case "send" -> {
+                lastSent.put(arguments[0], arguments[1]);
+                yield arguments[0].equals(child) && toldToChild.add(arguments[1]);
+              }
+              case "setTimer" -> tick = arguments[0];
+              case "mark" -> null;
               default -> throw new UnsupportedOperationException(call.getName());
             });
   }

@@ -201,7 +201,8 @@ class HostTest {
   private Host startOn(Chart chart) {
     var host =
         new Host(
-            new Host.Setting(chart, true, member(SELF).addresses(), List.of(), List.of()),
+            new Host.Setting(
+                chart, true, member(SELF).addresses(), List.of(), List.of(), List.of()),
             PlacementSettings.production(60, Optional.empty()));
     Context context = context();
     host.start(context);

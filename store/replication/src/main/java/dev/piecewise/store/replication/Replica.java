@@ -250,6 +250,10 @@ public final class Replica implements Machine<Object> {
             Stream.concat(against.stream(), log.citations().missingFrom(ends).stream())
                 .distinct()
                 .toList();
+        if (!shards.isEmpty()) {
+          // A restarted replica's objection stops nobody else, so it must stop itself.
+          log.citations().doubt();
+        }
         boolean reigning = leader != null && client.isReigning();
         var answer =
             new Log.Objections(shards, self.isTrusted(), self.term(), reigning, node, round);

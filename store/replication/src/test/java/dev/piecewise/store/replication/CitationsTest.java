@@ -234,6 +234,21 @@ class CitationsTest {
     assertThat(citer.leader()).isEmpty();
   }
 
+  @Test
+  void andWhatWasCorroboratedAfterItIfTheVotersCanvassShowsTheLoss() {
+    voter.citing = citer;
+    citer.stalledCanvasses = new ArrayList<>();
+    citer.restartAll();
+    ALL.forEach(id -> citer.node(id).cutOff = true);
+    citer.stalledCanvasses.forEach(Runnable::run);
+    citer.run();
+    putTheVoterBack();
+    ALL.forEach(id -> citer.node(id).cutOff = false);
+    citer.run();
+
+    assertThat(citer.leader()).isEmpty();
+  }
+
   private void putTheVoterBack() {
     voter.node(2).cutOff = false;
     ALL.forEach(id -> voter.node(id).restore(beforeTheVote.get(id)));

@@ -23,6 +23,9 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
   /** What a node knows that has lost its disk. */
   public static final Chart NONE = new Chart(ShardMap.FOUNDING - 1, List.of(), List.of());
 
+  /** By each recovery: far more changes than every surviving node can have missed. */
+  public static final long EPOCHS_SKIPPED = 1 << 20;
+
   public Chart {
     members = List.copyOf(members);
     groups = List.copyOf(groups);
@@ -47,6 +50,16 @@ public record Chart(long epoch, List<Member> members, List<Group> groups) {
   /** Only in a whole chart, where ids have no gaps. */
   public Optional<Member> member(int id) {
     return id >= 0 && id < members.size() ? Optional.of(members.get(id)) : Optional.empty();
+  }
+
+  /** Whether an operator has run a recovery. */
+  public boolean isRecovered() {
+    return epoch >= EPOCHS_SKIPPED;
+  }
+
+  /** Whether a node is removed, or may have joined a history that a recovery has given up. */
+  public boolean isOutsider(int node) {
+    return isRemoved(node) || (isRecovered() && member(node).isEmpty());
   }
 
   public boolean isRemoved(int node) {

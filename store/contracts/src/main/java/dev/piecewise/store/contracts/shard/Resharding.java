@@ -55,9 +55,17 @@ public final class Resharding {
    * <p>It never names the slot of an earlier split that was done, unless the topology has lost that
    * split. Then the shard hands whatever it still has of those slots to this child instead, unless
    * that is an {@linkplain #FIRST_UNRELATED_CHILD unrelated} one.
+   *
+   * @param reach the child will be taken to own the slots at least up to this one. A shard that has
+   *     given some of those away, in a split that the topology has lost, calls this one off
    */
-  public record Split(long epoch, int at, ShardMap.Owner child, Ref<Report> director)
-      implements Order {}
+  public record Split(long epoch, int at, int reach, ShardMap.Owner child, Ref<Report> director)
+      implements Order {
+    /** For a director that takes whatever slots the shard has. */
+    public Split(long epoch, int at, ShardMap.Owner child, Ref<Report> director) {
+      this(epoch, at, at, child, director);
+    }
+  }
 
   /**
    * Calls off the split of this epoch, unless it is too late. Answered as the split is.

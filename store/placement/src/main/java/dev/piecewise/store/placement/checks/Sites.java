@@ -122,7 +122,7 @@ public record Sites(Chart founding, int replicas, int spares) {
 
   private Host.Setting setting(int node, List<Ref<ShardMap>> readers) {
     return new Host.Setting(
-        founding, true, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)));
+        founding, true, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)), List.of());
   }
 
   public static Piece anyTenant() {

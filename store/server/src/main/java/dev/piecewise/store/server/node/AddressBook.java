@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 /**
  * An adapter that tells the network where nodes listen, as charts bring news of them. At a start, a
  * description from the operator counts for more than the chart, and one from the node's joining for
- * less. It also says which nodes have been removed.
+ * less. It also says which nodes are not to be heard.
  */
 final class AddressBook implements Machine<Chart> {
   /** The rest of the node. Called on any thread. */
@@ -28,7 +28,7 @@ final class AddressBook implements Machine<Chart> {
     void meet(int peer, InetSocketAddress address);
 
     /** Nothing that these nodes say counts from now on, and they are told only of the topology. */
-    void exclude(IntPredicate removed);
+    void exclude(IntPredicate outsiders);
 
     /** This node itself has been removed. */
     void removed();
@@ -67,7 +67,7 @@ final class AddressBook implements Machine<Chart> {
     } else if (previous != null && !chart.descendsFrom(previous)) {
       listener.abandoned();
     }
-    listener.exclude(chart::isRemoved);
+    listener.exclude(chart::isOutsider);
     // A removed node is dialled, so that it can be told, until its address is another's.
     List<Integer> stillTold = chart.removedAtTheirOwnAddress();
     for (Member member : chart.members()) {

@@ -21,6 +21,7 @@ import dev.piecewise.store.placement.Post;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.door.DoorSettings;
 import dev.piecewise.store.server.door.FrontDoor;
+import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -70,7 +71,8 @@ public final class StoreNode implements AutoCloseable {
         Node.open(
             settings,
             Wiring.codec(),
-            wiring.bindings(provenance, foundingConfirmed, membership(settings), this::place));
+            wiring.bindings(
+                provenance, foundingConfirmed, membership(settings), this::place, this::tables));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -85,6 +87,10 @@ public final class StoreNode implements AutoCloseable {
     return node.place() + address.hashCode();
   }
 
+  private List<Integer> tables() {
+    return node.tablesOf(TableReplica.INTERFACES.getFirst()).stream().map(Group::idOf).toList();
+  }
+
   private AddressBook.Listener membership(NodeSettings settings) {
     return new AddressBook.Listener() {
       @Override
@@ -93,8 +99,8 @@ public final class StoreNode implements AutoCloseable {
       }
 
       @Override
-      public void exclude(IntPredicate removed) {
-        node.exclude(removed, TOPOLOGY);
+      public void exclude(IntPredicate outsiders) {
+        node.exclude(outsiders, TOPOLOGY);
       }
 
       @Override

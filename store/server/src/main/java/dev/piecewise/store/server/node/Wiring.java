@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -99,7 +100,8 @@ final class Wiring {
       Provenance provenance,
       boolean foundingConfirmed,
       AddressBook.Listener membership,
-      LongSupplier place) {
+      LongSupplier place,
+      Supplier<List<Integer>> tables) {
     PlacementSettings placement = config.tuning().placement();
     var log = ReplicationSettings.standard();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
@@ -142,7 +144,9 @@ final class Wiring {
                       case Shard.CitableVote(var voted, _) -> voted.vote().resultBytes();
                       default -> 0;
                     }),
-        bind(Host.INTERFACES, _ -> new Host(hostSetting(foundingConfirmed), placement))
+        bind(
+                Host.INTERFACES,
+                _ -> new Host(hostSetting(foundingConfirmed, tables.get()), placement))
             .storing(Storage.SHARED_LOG),
         bind(Tenant.INTERFACES, _ -> new Tenant()).placedWith("shard"),
         bind(Directory.INTERFACES, _ -> new Directory(config.foundingChart(), placement))
@@ -159,13 +163,14 @@ final class Wiring {
     return memory.clientBytes;
   }
 
-  private Host.Setting hostSetting(boolean foundingConfirmed) {
+  private Host.Setting hostSetting(boolean foundingConfirmed, List<Integer> tables) {
     return new Host.Setting(
         config.chartOf(config.nodes().size()),
         foundingConfirmed,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
-        watchers());
+        watchers(),
+        tables);
   }
 
   private List<Ref<Chart>> watchers() {
