@@ -51,6 +51,11 @@ final class Vouchers {
 
   /** Whether a vote or decision may be acted on now. If not, {@link #heard} may return it. */
   boolean admits(Object subject, Object message, List<Citation> cited, Context context) {
+    if (cited.stream().anyMatch(this::isOfAnotherOwnOrigin)) {
+      // This shard may have lost that vote, and cast another since.
+      context.mark("dropped a citation of another origin");
+      return false;
+    }
     Citation awaited = null;
     for (Citation place : cited) {
       if (!isVouchedFor(place)) {
@@ -126,6 +131,10 @@ final class Vouchers {
                     default -> false;
                   });
     }
+  }
+
+  private boolean isOfAnotherOwnOrigin(Citation place) {
+    return place.shard() == desk.shard && !place.origin().equals(desk.outbox.origin());
   }
 
   private boolean isVouchedFor(Citation place) {

@@ -156,6 +156,20 @@ class LateVoteTest {
     assertBalanceSettlesAt(1);
   }
 
+  /** The first vote may have been a decline. The other shard goes by the second. */
+  @Test
+  void norByTheShardThatHasLostItsVoteAndCastAnother() {
+    voteAndGoBack();
+    canvass();
+    Citation lost = places.get(0);
+    prepare(LATE, 0, 1);
+    var abort = new Shard.Decide(LATE, false);
+    send(Shard.at(0, 0), new Shard.CitingDecide(abort, List.of(lost, places.get(1))));
+
+    assertBalanceSettlesAt(2);
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(2);
+  }
+
   @Test
   void aDecisionThatIsNotYetLoggedIsAnObjection() {
     prepare(LATE, 1);
