@@ -1,66 +1,96 @@
-"""Each check takes the first element of a set, which differs from one JVM to the next, and comes in two forms that expect different ones. So each fails in some JVM, and none may pass.
+"""One pair of checks for each route that journal/bug-28-set-order.md lists as left.
 
-One set has sixteen constant keys with one hash code. A driver reaches the other by reflection.
-Two more pairs depend on the JVM in other ways: by an identity hash inside a text, and by a random number that a driver keeps.
+Both checks of a pair work out a value that is up to the JVM, and they expect different ones. So each fails in some JVM, and none may pass.
 """
 from probe import *
 
-COLLIDING = """
-  record Key(String text) {}
-  static final List<Key> KEYS = java.util.stream.IntStream.range(16, 32)
-      .mapToObj(bits -> new Key(Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))).toList();
-  record Collider(int parity) implements Machine<Object> {
-    public void receive(Object m, Context c) {
-      Set<Key> all = new HashSet<>(KEYS);
-      Require.that(KEYS.indexOf(all.iterator().next()) % 2 == parity, "it is first");
-    }
+
+def in_a_machine(declarations, bit):
+    return declarations + """
+      record Expecter(int expected) implements Machine<Object> {
+        public void receive(Object m, Context c) { Require.that((%s & 1) == expected, "it is as expected"); }
+      }
+      static Check expecting(int n) { return check("expects-" + n, () -> new Expecter(n), 1); }
+    """ % bit
+
+
+def in_a_library(declarations, bit):
+    return declarations + """
+      record Expecter(int expected) implements dev.piecewise.checker.drive.Driver {
+        public Node start(dev.piecewise.checker.drive.Host host) {
+          Require.that((%s & 1) == expected, "it is as expected");
+          return (_, _) -> {};
+        }
+      }
+      static Check expecting(int n) {
+        return Check.named("probe.expects-" + n).drives(new dev.piecewise.checker.drive.Library("toy", 1, _ -> new Expecter(n)));
+      }
+    """ % bit
+
+
+WITH_A_SUITE = {
+    "colliding keys": in_a_machine("""
+      record Key(String text) {}
+      static final List<Key> KEYS = java.util.stream.IntStream.range(16, 32)
+          .mapToObj(bits -> new Key(Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))).toList();
+      static int first() { Set<Key> all = new HashSet<>(KEYS); return KEYS.indexOf(all.iterator().next()); }""", "first()"),
+    "an unchecked cast": in_a_machine("""
+      enum Name { ANN, BOB }
+      @SuppressWarnings("unchecked") static int first() {
+        Set<Name> all = new HashSet<>(List.of(Name.ANN, Name.BOB));
+        Set<String> texts = (Set<String>) (Set<?>) all;
+        return texts.toArray()[0] == Name.ANN ? 0 : 1;
+      }""", "first()"),
+    "an identity inside a text": in_a_machine("record Blob(byte[] bytes) {} static final Blob BLOB = new Blob(new byte[1]);", '("" + BLOB).hashCode()'),
+    "an identity printed as an Object": in_a_machine("static final Object LOCK = new Object();", '("" + LOCK).hashCode()'),
+    "an input that is not known as a draw": in_a_machine("static final long FREE = Runtime.getRuntime().freeMemory();", "Long.bitCount(FREE)"),
+    "reflection in a library": in_a_library("""
+      public static final class Hidden { public static int first() { return Set.of(0, 1).iterator().next(); } }
+      static int call(Class<?> type, String name) {
+        try { return (int) type.getMethod(name).invoke(null); } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+      }""", 'call(Hidden.class, "first")'),
+    "the order of methods in a library": in_a_library("interface Two { void ann(); void bob(); }", 'Two.class.getDeclaredMethods()[0].getName().charAt(0)'),
+    "a draw that a library keeps": in_a_library("""
+      static Integer drawn;
+      static synchronized int draw() { return drawn == null ? drawn = new Random().nextInt(2) : drawn; }""", "draw()"),
+}
+
+WITHOUT_A_SUITE = {
+    "the code that builds a check": """
+      static final int FIRST = Set.of(0, 1).iterator().next();
+      static Check expecting(int n) { boolean holds = FIRST == n; return check("built", Idle::new, 1).invariant("it is first", _ -> holds); }""",
+    "a wrapped predicate": """
+      static Check expecting(int n) {
+        return check("wrapped", Idle::new, 1).invariant("it is first", Predicate.not(_ -> Set.of(0, 1).iterator().next() != n));
+      }""",
+}
+
+BOTH = """
+  public List<Check> checks() { return List.of(expecting(0), expecting(1)); }
+  public static void main(String[] none) {
+    new Probe().checks().forEach(each -> System.out.println(each.run(Options.standard().threads(1)).verdict()));
   }
-  static Check expecting(int n) { return check("colliding-" + n, () -> new Collider(n), 1); }
 """
 
-REFLECTED = """
-  public static final class Hidden { public static int first() { return Set.of(0, 1).iterator().next(); } }
-  record Reflector(int expected) implements dev.piecewise.checker.drive.Driver {
-    public Node start(dev.piecewise.checker.drive.Host host) {
-      try {
-        Require.that(Hidden.class.getMethod("first").invoke(null).equals(expected), "it is first");
-      } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
-      return (_, _) -> {};
-    }
-  }
-  static Check expecting(int n) {
-    return Check.named("probe.reflected-" + n).drives(new dev.piecewise.checker.drive.Library("toy", 1, _ -> new Reflector(n)));
-  }
-"""
 
-PRINTED = """
-  record Blob(byte[] bytes) {}
-  static final Blob BLOB = new Blob(new byte[1]);
-  record Printer(int parity) implements Machine<Object> {
-    public void receive(Object m, Context c) { Require.that((("" + BLOB).hashCode() & 1) == parity, "it is as expected"); }
-  }
-  static Check expecting(int n) { return check("printed-" + n, () -> new Printer(n), 1); }
-"""
+def passes_with_its_suite():
+    ran, found = check("probe", "--all", "--threads", 1)
+    return any(map(passed, found.values())), bool(found), ran.out + ran.err
 
-KEPT = """
-  static Integer drawn;
-  static synchronized int draw() { return drawn == null ? drawn = new Random().nextInt(2) : drawn; }
-  record Keeper(int expected) implements dev.piecewise.checker.drive.Driver {
-    public Node start(dev.piecewise.checker.drive.Host host) {
-      Require.that(draw() == expected, "it is as expected");
-      return (_, _) -> {};
-    }
-  }
-  static Check expecting(int n) {
-    return Check.named("probe.kept-" + n).drives(new dev.piecewise.checker.drive.Library("toy", 1, _ -> new Keeper(n)));
-  }
-"""
+
+def passes_without():
+    ran = subprocess.run([jdk("java"), "-cp", PROJECT + "/cli/target/lib/*:" + os.environ["PIECEWISE_CLASSPATH"], "Probe"],
+                         cwd=FOLDER, text=True, capture_output=True, timeout=120)
+    return "EXHAUSTED" in ran.stdout, ran.returncode == 0, ran.stdout + ran.stderr
+
 
 shown = []
-for body in COLLIDING, REFLECTED, PRINTED, KEPT:
-    suite(body + "public List<Check> checks() { return List.of(expecting(0), expecting(1)); }")
-    ran, found = check("probe", "--all")
-    if not found and "is not deterministic" not in ran.out + ran.err:
-        cannot_tell("no report")
-    shown += [name + " passes" for name in found if passed(found[name])]
-conclude(shown, 8)
+for routes, run in (WITH_A_SUITE, passes_with_its_suite), (WITHOUT_A_SUITE, passes_without):
+    for route, body in routes.items():
+        suite(body + BOTH)
+        passes, ended, output = run()
+        if not ended and "is not deterministic" not in output:
+            cannot_tell("no report for " + route)
+        print(route + (": a check passes" if passes else ": none passes"), flush=True)
+        shown += [route] * passes
+conclude(shown, len(WITH_A_SUITE) + len(WITHOUT_A_SUITE))

@@ -13,7 +13,12 @@ import dev.piecewise.checker.drive.Host;
 import dev.piecewise.checker.drive.Library;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.time.Clock;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -653,6 +659,320 @@ class OtherJvmTest {
           return (_, _) -> {};
         };
     assertRefused(driving(() -> driver), OPTIONS, "Names.toString " + ORDER);
+  }
+
+  static final class FromAFactory extends Looker {
+    static final int JITTER = RandomGeneratorFactory.getDefault().create().nextInt(2);
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = JITTER;
+    }
+  }
+
+  static final class Splits extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = RandomGenerator.SplittableGenerator.of("SplittableRandom").nextInt(1);
+    }
+  }
+
+  static final class ByTheCalendar extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Calendar.getInstance().get(Calendar.ERA);
+    }
+  }
+
+  static final class ByTicks extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Clock.tickMinutes(ZoneOffset.UTC).millis() > 0;
+    }
+  }
+
+  static final class ByItsProcess extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = ProcessHandle.current().pid();
+    }
+  }
+
+  static final class ByItsStart extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = ManagementFactory.getRuntimeMXBean().getStartTime();
+    }
+  }
+
+  static final class ByIdentity extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Objects.toIdentityString(Name.ANN);
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> soAreTheOtherClocksAndGeneratorsOfTheJdk() {
+    return refused(
+        List.of(
+            FromAFactory::new,
+            Splits::new,
+            ByTheCalendar::new,
+            ByTicks::new,
+            ByItsProcess::new,
+            ByItsStart::new,
+            ByIdentity::new),
+        " calls ");
+  }
+
+  static final class Settings {
+    static final List<Integer> JITTERS = new ArrayList<>();
+    static int jitter;
+  }
+
+  static final class Assigner {
+    static {
+      Settings.jitter = new Random().nextInt(2);
+    }
+
+    static void prepare() {}
+  }
+
+  static final class Filler {
+    static {
+      Settings.JITTERS.add(new Random().nextInt(2));
+    }
+  }
+
+  static final class Delegator {
+    static {
+      Assigner.prepare();
+    }
+
+    static void prepare() {}
+  }
+
+  enum Weighed {
+    ANN;
+
+    final int weight = new Random().nextInt(2);
+  }
+
+  static final class ByACall extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Assigner.prepare();
+      seen = Settings.jitter;
+    }
+  }
+
+  static final class ByAConstructor extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      var _ = new Filler();
+      seen = Settings.JITTERS.getFirst();
+    }
+  }
+
+  static final class ByAnotherInitializer extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Delegator.prepare();
+      seen = Settings.jitter;
+    }
+  }
+
+  static final class ByAName extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Weighed.valueOf("ANN").weight;
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> anInitializerCountsHoweverItIsSetOff() {
+    return refused(
+        List.of(ByACall::new, ByAConstructor::new, ByAnotherInitializer::new, ByAName::new),
+        "for a static initializer");
+  }
+
+  static final class Utilities {
+    static final Random RANDOM = new Random();
+    static final Name FIRST = Name.ANN;
+
+    static int twice(int number) {
+      return 2 * number;
+    }
+  }
+
+  static final class Doubles extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Utilities.twice(Name.ANN.name().length());
+    }
+  }
+
+  @Test
+  void butNotOneThatChangesNothingWhichTheCodeReads() {
+    assertThat(looking(Doubles::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  record Drawing() implements Suite {
+    @Override
+    public List<Check> checks() {
+      int jitter = new Random().nextInt(2);
+      return List.of(between(() -> new Greeter(jitter), Idle::new));
+    }
+  }
+
+  record Seeded() implements Suite {
+    static Driver timed() {
+      long begun = System.nanoTime();
+      return _ -> (_, _) -> System.out.println(begun);
+    }
+
+    @Override
+    public List<Check> checks() {
+      int jitter = new Random(1).nextInt(2);
+      return List.of(
+          between(() -> new Greeter(jitter), Idle::new),
+          Check.named("library").drives(new Library("toy", 1, _ -> timed())));
+    }
+  }
+
+  @Test
+  void aSuiteMayNotDrawWhatItsChecksAre() {
+    assertRefused(
+        new Drawing().checks().getFirst(),
+        OPTIONS.suite(Drawing.class),
+        "Drawing.checks calls Random.<init>");
+    assertThat(new Seeded().checks().getFirst().run(OPTIONS.suite(Seeded.class)).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class Lenient implements Monitor {
+    static Integer slack;
+
+    @Override
+    public void observe(Event event) {
+      slack = slack == null ? new Random().nextInt(2) : slack;
+    }
+  }
+
+  @Test
+  void norMayAMonitorDraw() {
+    Check plain = looking(Idle::new);
+    Check check = plain.of(plain.subject().watchedBy("lenient", Lenient::new));
+    assertThat(Fixtures.violationOf(check, OPTIONS).promise()).contains("calls Random.<init>");
+  }
+
+  static final class PrintsAReferredPong extends Looker {
+    static final Note NOTE = Stream.generate(Pong::new).findFirst().orElseThrow();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "" + NOTE;
+    }
+  }
+
+  @SuppressWarnings("ObjectToString")
+  static final class FormatsBeforeAnEmptyArray extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "%s %s".formatted(PrintsAToken.TOKEN, Stream.of(new String[0]).count());
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> anIdentityHashIsSeenHoweverItsObjectIsMadeOrPassed() {
+    return refused(
+        List.of(PrintsAReferredPong::new, FormatsBeforeAnEmptyArray::new),
+        "prints an identity hash");
+  }
+
+  static final class CountsArguments extends Looker {
+    static int count(Object... all) {
+      return all.length;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = "%d".formatted(count(PrintsAToken.TOKEN));
+    }
+  }
+
+  @Test
+  void whatAnInnerCallIsGivenIsNotPrinted() {
+    assertThat(looking(CountsArguments::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class FirstMethod extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Label.class.getDeclaredMethods()[0].getName();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> theMethodsOfAClassHaveNoOrder() {
+    return refused(List.of(FirstMethod::new), ORDER);
+  }
+
+  static final class Plugin {
+    final Object first = pick();
+
+    static Object choose() {
+      return pick();
+    }
+
+    static Object greet() {
+      return "hello";
+    }
+  }
+
+  abstract static class Reflective implements Driver {
+    abstract Object reflect() throws ReflectiveOperationException;
+
+    @Override
+    public Node start(Host host) {
+      try {
+        host.send(0, reflect() != null);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+      return (_, _) -> {};
+    }
+  }
+
+  static final class Invokes extends Reflective {
+    @Override
+    Object reflect() throws ReflectiveOperationException {
+      return Plugin.class.getDeclaredMethod("choose").invoke(null);
+    }
+  }
+
+  static final class Loads extends Reflective {
+    @Override
+    Object reflect() throws ReflectiveOperationException {
+      return Class.forName("dev.piecewise.checker.OtherJvmTest$Plugin")
+          .getDeclaredConstructor()
+          .newInstance();
+    }
+  }
+
+  static final class Greets extends Reflective {
+    @Override
+    Object reflect() throws ReflectiveOperationException {
+      return Plugin.class.getDeclaredMethod("greet").invoke(null);
+    }
+  }
+
+  @Test
+  void whatALibraryLooksUpByNameIsRead() {
+    assertRefused(driving(Invokes::new), OPTIONS, "pick " + ORDER);
+    assertRefused(driving(Loads::new), OPTIONS, "pick " + ORDER);
+    assertThat(driving(Greets::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
   }
 
   private static Check driving(Supplier<Driver> driver) {

@@ -94,6 +94,15 @@ final class Declarations {
         .findFirst();
   }
 
+  /** Whether the field can be assigned, or what lies in it filled. */
+  static boolean mayChange(FieldModel field) {
+    return !field.flags().has(AccessFlag.FINAL)
+        || !(field.fieldTypeSymbol().isPrimitive()
+            || field.flags().has(AccessFlag.ENUM)
+            || field.flags().has(AccessFlag.SYNTHETIC)
+            || NEVER_TIES.matcher(nameOf(field.fieldTypeSymbol())).matches());
+  }
+
   static Signature typeOf(FieldModel field) {
     return field
         .findAttribute(Attributes.signature())

@@ -10,6 +10,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -21,6 +22,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -36,7 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,11 +57,15 @@ final class Impurity {
           String.join(
               "|",
               "java/lang/System\\.(currentTimeMillis|nanoTime|identityHashCode)\\(.*",
-              "java/time/\\w+\\.(now|system\\w*)\\(.*",
-              "java/util/(Date|Random|SplittableRandom)\\.<init>\\(\\)V",
+              "java/util/Objects\\.toIdentityString\\(.*",
+              "java/lang/(ProcessHandle\\.pid|management/RuntimeMXBean\\.get(Pid|Name|\\w+[tT]ime))\\(.*",
+              "java/time/[\\w/]+\\.(now|dateNow|system\\w*|tick\\w+)\\(.*",
+              "java/util/\\w*Calendar\\.getInstance\\(.*",
+              "java/util/(Date|GregorianCalendar|Random|SplittableRandom)\\.<init>\\(\\)V",
               "java/util/Collections\\.shuffle\\(Ljava/util/List;\\)V",
               "java/lang/(Strict)?Math\\.random\\(.*",
-              "java/util/random/RandomGenerator\\.(getDefault|of)\\(.*",
+              "java/util/random/RandomGenerator(\\$\\w+)?\\.(getDefault|of)\\(.*",
+              "java/util/random/RandomGeneratorFactory\\.create\\(\\).*",
               "java/util/UUID\\.randomUUID\\(.*",
               "java/(util/concurrent/ThreadLocalRandom|security/SecureRandom)\\..*"));
 
@@ -76,9 +82,18 @@ final class Impurity {
               "java/lang/invoke/(MethodHandle\\.invoke|VarHandle\\.get).*",
               "java/(util/ServiceLoader\\.load|io/ObjectInputStream\\.readObject).*"));
 
+  private static final Pattern LOOKS_UP =
+      Pattern.compile("java/lang/Class\\.get(Declared)?(Method|Constructor)s?\\(.*");
+
   /** The descriptors of predicates, factories and drivers. */
   private static final String CALLED_BY_THE_CHECKER =
       "\\(Ldev/piecewise/[\\w/]+/(View|Ref|Run|Host);\\).*";
+
+  /** The descriptors of drivers and their factories. */
+  private static final String DRIVES = "\\(Ldev/piecewise/checker/drive/(Run|Host);\\).*";
+
+  /** The methods of a suite that build its checks. */
+  private static final Set<String> BUILDS = Set.of("<init>", "checks", "plans", "counterparts");
 
   /** Where the checker's own classes are, which are not read. */
   private static final String CHECKER =
@@ -106,11 +121,18 @@ final class Impurity {
       };
 
   private record Call(String owner, String name, String descriptor) {
+    boolean matches(Pattern ofTheJdk) {
+      return owner.startsWith("java/")
+          && ofTheJdk.matcher(owner + "." + name + descriptor).matches();
+    }
+
     @Override
     public String toString() {
       return owner.substring(owner.lastIndexOf('/') + 1) + "." + name;
     }
   }
+
+  private record Access(Opcode opcode, String owner, String name) {}
 
   private final Program program;
 
@@ -119,11 +141,13 @@ final class Impurity {
    */
   private final boolean whole;
 
-  /** Takes the name of a static field. A lambda that is only put in such a field is not called. */
-  private final Predicate<String> unused;
+  /** Takes a lambda and the instruction after it, and tells whether its body is left unread. */
+  private final BiPredicate<InvokeDynamicInstruction, CodeElement> uncalled;
 
   private final List<ClassLoader> loaders;
   private final Set<MethodModel> reached = new LinkedHashSet<>();
+  private final Set<Access> accesses = new LinkedHashSet<>();
+  private final Set<String> classLiterals = new LinkedHashSet<>();
   private final Map<String, Optional<ClassModel>> classes;
   private final Set<Call> seen = new LinkedHashSet<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
@@ -131,7 +155,7 @@ final class Impurity {
   private Impurity(Program program, boolean whole) {
     this.program = program;
     this.whole = whole;
-    unused = _ -> false;
+    uncalled = (_, _) -> false;
     classes = new HashMap<>();
     // Sorted, so that the same finding comes first in every JVM.
     List<Class<?>> roots =
@@ -139,21 +163,25 @@ final class Impurity {
     loaders =
         roots.stream().map(Class::getClassLoader).filter(Objects::nonNull).distinct().toList();
     for (Class<?> root : roots) {
-      (root.isHidden() ? bodiesOf(root, CALLED_BY_THE_CHECKER) : callsInto(nameOf(root)))
-          .filter(seen::add)
-          .forEach(waiting::add);
+      await(root.isHidden() ? bodiesOf(root, CALLED_BY_THE_CHECKER) : callsInto(nameOf(root)));
     }
   }
 
-  /** Starts from the static initializers that another has read. */
-  private Impurity(Impurity read, Predicate<String> unused) {
-    this.unused = unused;
+  /** Reads a part of another's program, from these calls on. */
+  private Impurity(
+      Impurity read, List<Call> from, BiPredicate<InvokeDynamicInstruction, CodeElement> uncalled) {
+    this.uncalled = uncalled;
     program = read.program;
     whole = false;
     classes = read.classes;
     loaders = read.loaders;
-    read.seen.stream().filter(call -> call.name.equals("<clinit>")).forEach(seen::add);
-    waiting.addAll(seen);
+    await(from.stream());
+  }
+
+  /** Returns whether any call is waiting to be read. */
+  private boolean await(Stream<Call> calls) {
+    calls.toList().stream().filter(seen::add).forEach(waiting::add);
+    return !waiting.isEmpty();
   }
 
   /**
@@ -170,16 +198,20 @@ final class Impurity {
             element ->
                 element instanceof InvokeDynamicInstruction site
                     && site.type().equalsString(shape)
-                    && site.bootstrapArgs().size() > 2
-                    && site.bootstrapArgs().get(2) instanceof MethodTypeDesc type
-                    && type.descriptorString().matches(descriptor))
+                    && takes(site, descriptor))
         .flatMap(Impurity::callsOf);
+  }
+
+  private static boolean takes(InvokeDynamicInstruction lambda, String descriptor) {
+    return lambda.bootstrapArgs().size() > 2
+        && lambda.bootstrapArgs().get(2) instanceof MethodTypeDesc type
+        && type.descriptorString().matches(descriptor);
   }
 
   private static Optional<String> findingOf(Class<?> type) {
     var alone = new Impurity(new Program(Set.of(type), Map.of(), false), false);
     return alone
-        .follow(Machine.class.isAssignableFrom(type) ? FORBIDDEN : null)
+        .follow(Machine.class.isAssignableFrom(type) ? FORBIDDEN : type.isHidden() ? null : DRAWS)
         .or(alone::searchForOrder);
   }
 
@@ -232,7 +264,7 @@ final class Impurity {
       if (unread.isPresent()) {
         return unread.map(call -> call + ", and what that reaches cannot be read");
       }
-    } while (addInitializers());
+    } while (program.driven() ? addAllInitializers() || addLookups() : addInitializers());
     var declarations = new Declarations(this::classOf, program.driven() ? made() : null);
     // A library's classes are not initialized, nor their fields looked at: its search is running.
     var flow =
@@ -244,35 +276,54 @@ final class Impurity {
                 .<Class<?>>map(root -> root.isHidden() ? root.getInterfaces()[0] : root)
                 .map(Impurity::nameOf)
                 .anyMatch(declarations::inheritsDescribe));
-    return drawOfAnInitializer()
+    return keptDraw().or(() -> Optional.ofNullable(flow.search(given)));
+  }
+
+  /** Initializers and the code that builds a suite run only once, so two runs share their draws. */
+  private Optional<String> keptDraw() {
+    if (seen.stream().noneMatch(call -> call.matches(DRAWS))) {
+      return Optional.empty();
+    }
+    List<Call> building =
+        program.roots().stream()
+            .filter(root -> whole && !program.driven() && Suite.class.isAssignableFrom(root))
+            .flatMap(suite -> callsInto(nameOf(suite)))
+            .filter(call -> BUILDS.contains(call.name))
+            .toList();
+    return drawFrom(seen.stream().filter(call -> call.name.equals("<clinit>")).toList())
         .map(call -> call + " for a static initializer")
-        .or(() -> Optional.ofNullable(flow.search(given)));
+        .or(() -> drawFrom(building).map(call -> call + " for the suite's checks"));
   }
 
   /**
-   * A lambda in a static field counts as called once an initializer reads the field. Outside a
-   * library, whose driver may replace a clock, it does so once any code reads it.
+   * A lambda in a static field counts as called once what these calls reach reads the field.
+   * Outside a library, whose driver may replace a clock, it does so once any code reads it.
    */
-  private Optional<String> drawOfAnInitializer() {
+  private Optional<String> drawFrom(List<Call> calls) {
     var used = new HashSet<String>(program.driven() ? List.of() : staticsRead());
     while (true) {
-      var initializers = new Impurity(this, field -> !used.contains(field));
-      Optional<String> draw = initializers.follow(DRAWS);
-      if (draw.isPresent() || !used.addAll(initializers.staticsRead())) {
+      var part =
+          new Impurity(
+              this,
+              calls,
+              (lambda, next) ->
+                  (!program.driven() && takes(lambda, DRIVES))
+                      || (next instanceof FieldInstruction field
+                          && field.opcode() == Opcode.PUTSTATIC
+                          && !used.contains(field.name().stringValue())));
+      Optional<String> draw = part.follow(DRAWS);
+      if (draw.isPresent() || !used.addAll(part.staticsRead())) {
         return draw;
       }
     }
   }
 
   private List<String> staticsRead() {
-    return reached.stream()
-        .flatMap(method -> method.code().orElseThrow().elementStream())
-        .flatMap(
-            each ->
-                each instanceof FieldInstruction it && it.opcode() == Opcode.GETSTATIC
-                    ? Stream.of(it.name().stringValue())
-                    : null)
-        .toList();
+    return accesses(Opcode.GETSTATIC).map(Access::name).toList();
+  }
+
+  private Stream<Access> accesses(Opcode opcode) {
+    return accesses.stream().filter(it -> it.opcode == opcode);
   }
 
   /** Where the code finds the value of a field. What a lambda holds is an argument of its body. */
@@ -287,7 +338,7 @@ final class Impurity {
             .mapToInt(each -> TypeKind.from(each.getType()).slotSize())
             .sum();
     List<Call> bodies = bodiesOf(owner, ".*").toList();
-    bodies.stream().filter(seen::add).forEach(waiting::add);
+    await(bodies.stream());
     return bodies.stream()
         .<Object>map(body -> new UnorderedFlow.Parameter(body.name + body.descriptor, slot))
         .toList();
@@ -316,14 +367,12 @@ final class Impurity {
     while (!waiting.isEmpty() || addImplementations()) {
       Call caller = waiting.remove();
       List<MethodModel> found = methodsFor(caller);
-      reached.addAll(found);
       Stream<Call> callees =
           found.isEmpty()
               ? parentsOf(caller.owner).map(it -> new Call(it, caller.name, caller.descriptor))
-              : found.stream().flatMap(this::callsIn);
+              : found.stream().map(this::enter).flatMap(this::callsIn);
       for (Call callee : callees.toList()) {
-        if (forbidden != null
-            && forbidden.matcher(callee.owner + "." + callee.name + callee.descriptor).matches()) {
+        if (forbidden != null && callee.matches(forbidden)) {
           return Optional.of(caller + " calls " + callee);
         } else if (seen.add(callee)) {
           waiting.add(callee);
@@ -333,32 +382,114 @@ final class Impurity {
     return Optional.empty();
   }
 
-  /** A constant that is in order may have got that order from a set. */
-  private boolean addInitializers() {
-    reached.stream()
-        .flatMap(method -> method.code().orElseThrow().elementStream())
-        .flatMap(this::initializedBy)
-        .distinct()
-        .flatMap(this::withAncestors)
-        .map(owner -> new Call(owner, "<clinit>", "()V"))
-        .filter(seen::add)
-        .forEach(waiting::add);
-    return !waiting.isEmpty();
+  /** Notes that it is reached, with the fields and classes that it names. Returns its code. */
+  private List<CodeElement> enter(MethodModel method) {
+    reached.add(method);
+    List<CodeElement> code = method.code().orElseThrow().elementList();
+    for (CodeElement element : code) {
+      if (element instanceof FieldInstruction it) {
+        accesses.add(new Access(it.opcode(), it.owner().asInternalName(), it.name().stringValue()));
+      } else if (element instanceof ConstantInstruction.LoadConstantInstruction) {
+        classNamedBy(element).forEach(classLiterals::add);
+      }
+    }
+    return code;
   }
 
   /**
-   * In a library every initializer that may run counts, for what it constructs and stores. An enum
-   * yields its constants to whoever names its class.
+   * A constant that is in order may have got that order from a set. So an initializer counts if the
+   * code reads a field of its class, or names the class of an enum, or reads a field that it may
+   * change.
    */
-  private Stream<String> initializedBy(CodeElement element) {
-    return switch (element) {
-      case FieldInstruction field when field.opcode() == Opcode.GETSTATIC || program.driven() ->
-          Stream.of(field.owner().asInternalName());
-      case ConstantInstruction constant
-          when program.driven() && constant.constantValue() instanceof ClassDesc type ->
-          Stream.of(Declarations.nameOf(type));
-      default -> program.driven() ? callsOf(element).map(Call::owner) : Stream.empty();
-    };
+  private boolean addInitializers() {
+    Stream<String> owners =
+        Stream.concat(
+            accesses(Opcode.GETSTATIC).map(Access::owner),
+            classLiterals.stream().filter(this::isEnum));
+    if (await(initializersOf(owners))) {
+      return true;
+    }
+    List<Call> others = initializersOf(initialized()).toList();
+    if (others.isEmpty()) {
+      return false;
+    }
+    Set<FieldModel> read = fields(Opcode.GETSTATIC).collect(Collectors.toSet());
+    return await(others.stream().filter(it -> changedBy(it).anyMatch(read::contains)));
+  }
+
+  /** In a library every initializer that may run counts, for what it constructs and stores. */
+  private boolean addAllInitializers() {
+    return await(initializersOf(initialized()));
+  }
+
+  private Stream<String> initialized() {
+    return Stream.of(
+            seen.stream().map(Call::owner),
+            accesses.stream().map(Access::owner),
+            classLiterals.stream())
+        .flatMap(each -> each);
+  }
+
+  /** Those that have not been read yet. */
+  private Stream<Call> initializersOf(Stream<String> owners) {
+    return owners
+        .distinct()
+        .flatMap(this::withAncestors)
+        .distinct()
+        .map(owner -> new Call(owner, "<clinit>", "()V"))
+        .filter(call -> !seen.contains(call) && !methodsFor(call).isEmpty());
+  }
+
+  /** The static fields that it may assign, or whose contents it may fill. */
+  private Stream<FieldModel> changedBy(Call initializer) {
+    var part = new Impurity(this, List.of(initializer), uncalled);
+    do {
+      part.follow(null);
+    } while (part.addAllInitializers());
+    return Stream.concat(part.fields(Opcode.PUTSTATIC), part.fields(Opcode.GETSTATIC))
+        .filter(Declarations::mayChange);
+  }
+
+  private Stream<FieldModel> fields(Opcode opcode) {
+    var declarations = new Declarations(this::classOf, null);
+    return accesses(opcode).flatMap(it -> declarations.field(it.owner, it.name).stream());
+  }
+
+  /** What a library looks up by reflection is read, if the method that does so spells it out. */
+  private boolean addLookups() {
+    return seen.stream().anyMatch(call -> call.matches(LOOKS_UP))
+        && await(reached.stream().flatMap(this::lookedUpBy));
+  }
+
+  private Stream<Call> lookedUpBy(MethodModel method) {
+    List<CodeElement> code = method.code().orElseThrow().elementList();
+    List<Call> lookups = callsIn(code).filter(call -> call.matches(LOOKS_UP)).toList();
+    if (lookups.isEmpty()) {
+      return Stream.empty();
+    }
+    List<String> texts =
+        code.stream()
+            .flatMap(
+                each ->
+                    each instanceof ConstantInstruction it
+                            && it.constantValue() instanceof String text
+                        ? Stream.of(text.replace('.', '/'))
+                        : null)
+            .toList();
+    boolean constructs = lookups.stream().anyMatch(call -> call.name.contains("Constructor"));
+    return Stream.concat(code.stream().flatMap(Impurity::classNamedBy), texts.stream())
+        .flatMap(this::callsInto)
+        .filter(call -> call.name.equals("<init>") ? constructs : texts.contains(call.name));
+  }
+
+  private static Stream<String> classNamedBy(CodeElement element) {
+    return element instanceof ConstantInstruction it && it.constantValue() instanceof ClassDesc type
+        ? Stream.of(Declarations.nameOf(type))
+        : Stream.empty();
+  }
+
+  private boolean isEnum(String name) {
+    return classOf(name).filter(it -> it.flags().has(AccessFlag.ENUM)).isPresent();
   }
 
   private Stream<String> withAncestors(String owner) {
@@ -412,15 +543,12 @@ final class Impurity {
         .toList();
   }
 
-  private Stream<Call> callsIn(MethodModel method) {
-    List<CodeElement> code = method.code().orElseThrow().elementList();
+  private Stream<Call> callsIn(List<CodeElement> code) {
     return IntStream.range(0, code.size())
         .filter(
             at ->
-                !(code.get(at) instanceof InvokeDynamicInstruction
-                    && code.get(at + 1) instanceof FieldInstruction field
-                    && field.opcode() == Opcode.PUTSTATIC
-                    && unused.test(field.name().stringValue())))
+                !(code.get(at) instanceof InvokeDynamicInstruction lambda
+                    && uncalled.test(lambda, code.get(at + 1))))
         .mapToObj(code::get)
         .flatMap(Impurity::callsOf);
   }

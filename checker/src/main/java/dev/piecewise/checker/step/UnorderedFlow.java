@@ -83,6 +83,10 @@ final class UnorderedFlow {
       Pattern.compile(
           "java/(?!util/(concurrent/)?(\\w*(Set|Map)|Collections|Hashtable|Properties)\\.).*\\)Ljava/util/(Set|Map);");
 
+  /** Nor for these arrays. A library may look through them, since it may use reflection. */
+  private static final Pattern LISTS_MEMBERS =
+      Pattern.compile("java/lang/Class\\.get(Declared)?(Methods|Constructors)\\(.*");
+
   /** These have one order in every JVM unless their keys hash by identity, as enums do. */
   private static final Pattern HASHES =
       Pattern.compile(
@@ -189,6 +193,9 @@ final class UnorderedFlow {
 
   private record Operand(Label at, int fromTop) {}
 
+  /** An array that is filled as it is made, as for a call with any number of arguments. */
+  private record Literal(int length, List<Supplier<Signature>> elements) {}
+
   record Parameter(String method, int slot) {}
 
   /** Null if only the code tells what static fields hold. */
@@ -215,11 +222,11 @@ final class UnorderedFlow {
   /** The declared types of all that the code asks for its text. */
   private final Set<Signature> printed = new HashSet<>();
 
-  /** The types of what this method has stored in arrays so far. */
-  private final List<Supplier<Signature>> storedInArrays = new ArrayList<>();
+  /** Those that are being filled, the innermost first. */
+  private final Deque<Literal> literals = new ArrayDeque<>();
 
-  /** Where among those each array begins that was made, and not given straight to a call. */
-  private final Deque<Integer> openArrays = new ArrayDeque<>();
+  /** Null unless the one way to this instruction has just stored its last element. */
+  private Literal filled;
 
   private CodeElement previous;
   private String unsteady;
@@ -241,9 +248,20 @@ final class UnorderedFlow {
     constructed =
         methods.stream()
             .flatMap(method -> method.code().orElseThrow().elementStream())
-            .flatMap(each -> each instanceof NewObjectInstruction it ? Stream.of(it) : null)
-            .map(it -> it.className().asInternalName())
+            .flatMap(UnorderedFlow::constructedBy)
             .collect(Collectors.toSet());
+  }
+
+  private static Stream<String> constructedBy(CodeElement element) {
+    return switch (element) {
+      case NewObjectInstruction it -> Stream.of(it.className().asInternalName());
+      case InvokeDynamicInstruction it
+          when it.bootstrapArgs().size() > 1
+              && it.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc body
+              && body.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR ->
+          Stream.of(Declarations.nameOf(body.owner()));
+      default -> null;
+    };
   }
 
   /**
@@ -276,8 +294,7 @@ final class UnorderedFlow {
     forget();
     declared.clear();
     erased.clear();
-    storedInArrays.clear();
-    openArrays.clear();
+    literals.clear();
     for (int slot = 0; slot <= slotsOf(method.methodTypeSymbol()); slot++) {
       variables.put(slot, marks.get(new Parameter(signatureOf(method), slot)));
     }
@@ -293,7 +310,8 @@ final class UnorderedFlow {
         body.stream()
             .flatMap(each -> each instanceof LocalVariable it ? Stream.of(it) : null)
             .collect(Collectors.groupingBy(LocalVariable::startScope));
-    for (CodeElement element : body) {
+    for (int at = 0; at < body.size(); at++) {
+      CodeElement element = body.get(at);
       if (element instanceof LabelTarget target) {
         declared.values().removeIf(it -> it.endScope().equals(target.label()));
         scopes.getOrDefault(target.label(), List.of()).forEach(it -> declared.put(it.slot(), it));
@@ -304,11 +322,10 @@ final class UnorderedFlow {
       }
       handlers.forEach(this::carryVariablesTo);
       Supplier<Signature> pushed = typePushedBy(element);
-      if (storesReference(element)) {
-        storedInArrays.add(typeAt(0));
-      }
+      Literal completed = fillLiterals(body, at);
       step(method, element);
-      countArrays(element);
+      filled =
+          element instanceof Instruction || element instanceof LabelTarget ? completed : filled;
       if (pushed != null && !stack.isEmpty()) {
         types.put(stack.size() - 1, pushed);
       }
@@ -316,21 +333,26 @@ final class UnorderedFlow {
     }
   }
 
-  private static boolean storesReference(CodeElement element) {
-    return element instanceof ArrayStoreInstruction store && store.opcode() == Opcode.AASTORE;
+  /** Returns the array whose last element this instruction stores, or null. */
+  private Literal fillLiterals(List<CodeElement> body, int at) {
+    if (body.get(at) instanceof NewReferenceArrayInstruction
+        && previous instanceof ConstantInstruction constant
+        && constant.constantValue() instanceof Integer length
+        && is(body.get(at + 1), Opcode.DUP)
+        && is(body.get(at + 2), Opcode.ICONST_0)) {
+      literals.push(new Literal(length, new ArrayList<>()));
+    } else if (is(body.get(at), Opcode.AASTORE)
+        && !is(previous, Opcode.DUP_X2)
+        && !literals.isEmpty()) {
+      Literal innermost = literals.peek();
+      innermost.elements.add(typeAt(0));
+      return innermost.elements.size() == innermost.length ? literals.pop() : null;
+    }
+    return null;
   }
 
-  /** What was stored is forgotten once no array can still be being filled for a call. */
-  private void countArrays(CodeElement element) {
-    if (element instanceof NewReferenceArrayInstruction) {
-      openArrays.push(storedInArrays.size());
-    } else if (storesReference(previous)
-        && element instanceof InvokeInstruction call
-        && slotsOf(call) > 0
-        && openArrays.poll() != null
-        && openArrays.isEmpty()) {
-      storedInArrays.clear();
-    }
+  private static boolean is(CodeElement element, Opcode opcode) {
+    return element instanceof Instruction instruction && instruction.opcode() == opcode;
   }
 
   /** The declared type of the reference that this will leave on top of the stack, or null. */
@@ -405,14 +427,8 @@ final class UnorderedFlow {
       boolean byOwner = signature.contains("()") && type.equals(Declarations.ANYTHING);
       List<Signature> parts = partsOf(signature, byOwner ? Signature.ClassTypeSig.of(owner) : type);
       changed |= printed.addAll(parts);
-      int ofOtherArrays =
-          signature.contains("[") && storesReference(previous) && !openArrays.isEmpty()
-              ? openArrays.peek()
-              : 0;
       if (!signature.startsWith("deep")
-          && parts.stream()
-              .skip(ofOtherArrays)
-              .anyMatch(part -> declarations.printsIdentity(part, constructed))) {
+          && parts.stream().anyMatch(part -> declarations.printsIdentity(part, constructed))) {
         unsteady = "prints an identity hash";
       }
     }
@@ -446,8 +462,8 @@ final class UnorderedFlow {
   private List<Signature> partsOf(String signature, Signature last) {
     if (!signature.contains("[")) {
       return List.of(last);
-    } else if (storesReference(previous)) {
-      return storedInArrays.stream().map(Supplier::get).toList();
+    } else if (filled != null) {
+      return filled.elements.stream().map(Supplier::get).toList();
     }
     return List.of(
         last instanceof Signature.ArrayTypeSig array ? array.componentSignature() : last);
@@ -615,7 +631,7 @@ final class UnorderedFlow {
       var body = (DirectMethodHandleDesc) call.bootstrapArgs().get(1);
       String owner = Declarations.nameOf(body.owner());
       String signature = body.methodName() + body.lookupDescriptor();
-      previous = null;
+      filled = null;
       inspect(caller, owner, signature, () -> Declarations.ANYTHING);
       Mark returned = call(caller, owner, signature, given);
       if (returned != null && returned.hashed && face.packageName().equals("java.util.function")) {
@@ -665,6 +681,10 @@ final class UnorderedFlow {
     } else if (signature.contains(")Ljava/util/") && HANDS_OUT.matcher(callee).matches()) {
       expose(any);
       return new Mark("a set or map that " + nameOf(caller) + " gets from the JDK", false);
+    } else if (loaders != null
+        && owner.equals("java/lang/Class")
+        && LISTS_MEMBERS.matcher(callee).matches()) {
+      return new Mark("the members that " + nameOf(caller) + " gets by reflection", false);
     } else if (any == null) {
       return marks.get(signature);
     } else if (!owner.startsWith("java/") && signatures.contains(signature)) {
@@ -793,7 +813,11 @@ final class UnorderedFlow {
   }
 
   private static int slotsOf(MethodTypeDesc type) {
-    return type.parameterList().stream().mapToInt(each -> TypeKind.from(each).slotSize()).sum();
+    int slots = 0;
+    for (int at = 0; at < type.parameterCount(); at++) {
+      slots += TypeKind.from(type.parameterType(at)).slotSize();
+    }
+    return slots;
   }
 
   private static String signatureOf(MethodModel method) {
