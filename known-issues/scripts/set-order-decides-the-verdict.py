@@ -57,8 +57,10 @@ WITH_A_SUITE = {
 
 WITHOUT_A_SUITE = {
     "the code that builds a check": """
-      static final int FIRST = Set.of(0, 1).iterator().next();
-      static Check expecting(int n) { boolean holds = FIRST == n; return check("built", Idle::new, 1).invariant("it is first", _ -> holds); }""",
+      static Check expecting(int n) {
+        boolean holds = Set.of(0, 1).iterator().next() == n;
+        return check("built", Idle::new, 1).invariant("it is first", _ -> holds);
+      }""",
     "a wrapped predicate": """
       static Check expecting(int n) {
         return check("wrapped", Idle::new, 1).invariant("it is first", Predicate.not(_ -> Set.of(0, 1).iterator().next() != n));

@@ -759,6 +759,29 @@ class OtherJvmTest {
     final int weight = new Random().nextInt(2);
   }
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Singleton {
+    INSTANCE;
+
+    int jitter;
+  }
+
+  static final class Tuner {
+    static {
+      Singleton.INSTANCE.jitter = new Random().nextInt(2);
+    }
+
+    static void prepare() {}
+  }
+
+  static final class ThroughASingleton extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Tuner.prepare();
+      seen = Singleton.INSTANCE.jitter;
+    }
+  }
+
   static final class ByACall extends Looker {
     @Override
     public void receive(Object message, Context context) {
@@ -793,7 +816,12 @@ class OtherJvmTest {
   @TestFactory
   Stream<DynamicTest> anInitializerCountsHoweverItIsSetOff() {
     return refused(
-        List.of(ByACall::new, ByAConstructor::new, ByAnotherInitializer::new, ByAName::new),
+        List.of(
+            ByACall::new,
+            ByAConstructor::new,
+            ByAnotherInitializer::new,
+            ThroughASingleton::new,
+            ByAName::new),
         "for a static initializer");
   }
 

@@ -96,9 +96,12 @@ final class Declarations {
 
   /** Whether the field can be assigned, or what lies in it filled. */
   static boolean mayChange(FieldModel field) {
+    if (field.flags().has(AccessFlag.ENUM)) {
+      return field.parent().orElseThrow().fields().stream()
+          .anyMatch(each -> !each.flags().has(AccessFlag.STATIC) && mayChange(each));
+    }
     return !field.flags().has(AccessFlag.FINAL)
         || !(field.fieldTypeSymbol().isPrimitive()
-            || field.flags().has(AccessFlag.ENUM)
             || field.flags().has(AccessFlag.SYNTHETIC)
             || NEVER_TIES.matcher(nameOf(field.fieldTypeSymbol())).matches());
   }

@@ -475,6 +475,7 @@ final class Impurity {
                             && it.constantValue() instanceof String text
                         ? Stream.of(text.replace('.', '/'))
                         : null)
+            .filter(text -> text.matches("[\\w$/]+"))
             .toList();
     boolean constructs = lookups.stream().anyMatch(call -> call.name.contains("Constructor"));
     return Stream.concat(code.stream().flatMap(Impurity::classNamedBy), texts.stream())
