@@ -12,7 +12,8 @@
 **Fix.** A `Program` is read on a thread of its own, and is awaited only until the time is up. A check whose code has not been read by then is `inconclusive`, and says why. The plan is awaited only until then too.
 Under `--all` the code is hashed beside the reading, and is awaited only for a verdict that changes what is remembered. If nothing was reached, there is no report of it.
 
-**Test.** `AgendaTest.theTimeEndsEvenWhileASuiteIsBeingRead` holds the reading up, and demands a result meanwhile. The other three have no test, since only a clock shows them. On the same cores, and with the start of the JVM, the command now takes:
+**Test.** `AgendaTest.theTimeEndsEvenWhileASuiteIsBeingRead` holds the reading up, and demands a result meanwhile. `OvertimeTest` has one test for each of the other three, and each failed with its cause put back. They look at what is hashed, which factories are called, and whether the command waits for a plan that is held up.
+That the hashing begins beside the reading has no test, since only a clock shows it. On the same cores, and with the start of the JVM, the command now takes:
 
 | `--time` | Idle | With a busy loop on each core |
 |---|---|---|

@@ -138,19 +138,49 @@ A driver that is a lambda is judged by its interface. `RandomGenerator.getDefaul
 - The use of any constant of a class whose initializer also makes a `SecureRandom`, even one that is never used.
 - A reference to a clock that an initializer wraps or passes on before it is stored, or whose field a machine or suite reads without calling it.
 
+## Code that runs once
+
+**How it showed.** An independent test of the last two fixes found these, and tried each route that was listed as left.
+
+- Which of two opposite checks passed differed between JVMs for a constant from `RandomGeneratorFactory`, `SplittableGenerator.of`, `Calendar`, `Clock.tickMillis`, the id of the process or its time of start. `Objects.toIdentityString` was not refused either.
+- So it did for an enum that draws in its constructor, if a machine got it by `valueOf`.
+- `"%d".formatted(count(TOKEN))` was said to print an identity hash, if `count` takes any number of arguments.
+
+**Fix.**
+
+- Those calls are draws.
+- The code that builds a suite of machines runs once in a JVM, as an initializer does, and is held to the same rule. A monitor may no more draw than a machine may.
+- Outside a library, an initializer is also read if the code names the class of its enum, or if a call or anything else sets it off and it touches a static field that the code reads and that can change. So a helper class with an unused `Random` still passes.
+- Each array of arguments has its own list of types, and is known to be full by its length. That replaces the one list for a whole method. A constructor reference counts as a construction.
+- Outside a library, the methods and constructors that a class lists are followed as a `Set.of` is. Their order does differ between JVMs: of two methods, one came first in 2 of 8.
+- In a library, a member that is looked up by reflection is read if the method that looks it up names both it and its class.
+
+**Tests.** `OtherJvmTest` has twenty more. All failed before, but for `butNotOneThatChangesNothingWhichTheCodeReads`, which guards the exemption.
+
+**Cost.** These are refused even if nothing depends on them: a clock that a monitor or a suite's own code reads for a log, a `Calendar` that is set to a fixed time afterwards, and a machine's look through the methods of a class.
+No check of the project is refused. Reading the ten suites takes as long as it did, as far as a busy machine can tell, since the search for draws is now skipped if the code has none.
+
 ## What is left
 
-`known-issues/run B28` shows the first four.
+`known-issues/run B28` shows each of these, in ten cases. Each rule that is said to have been tried was built and run.
 
 - **Colliding keys.** Once more than eight keys share a bucket, `HashMap` orders those with equal hash codes by identity, unless they are comparable. Whether keys collide depends on their values, which no scan of types can know.
   The sure rule is to iterate only hash sets of strings, numbers and `Bytes`. It was tried, and refused `OneOutcome`, `ShedClients`, `Clearances` and `Commits`, in which the order does not matter, and it would refuse MicroRaft, which we cannot change.
+  To pin identity hashes with `-XX:hashCode=2` was tried too. The same check then passed in each of three JVMs, and that pass is false on any node without the flag.
   A set in a field or message is still tried in two orders, and fresh keys differ between the two runs of a handler. So a false pass is likely only with keys that are constants.
-- **Reflection in a driven library.** Its target is a value, which the scan cannot know. To refuse it refuses the MicroRaft example, which loads each release by reflection and so calls the one method in which they differ.
-- **An identity hash deeper in a text.** The scan judges only the declared type of what is printed. A constant array in a record, or one that is printed as an `Object`, gets past it. To refuse every type that may hold one would refuse each print of an `Object`, so that was not tried. A fresh object differs between the two runs of a handler.
-- **A draw that is kept.** A library or a suite may read a clock or draw a number outside a static initializer, and keep it for the life of the JVM. The two runs then agree. To refuse all such calls in a library was not tried: the scan reads far more of one than a driver lets run.
-- **An initializer that only a static call sets off.** Outside a library, the scan reads an initializer only if the code reads a field of its class. One that draws a number into another class's field goes unseen, and the verdict then differs between JVMs. An independent test found this, and no fix was tried.
-- **The price of refusing less.** The text of a class that is not final goes unseen if the object comes from a constructor reference or from unread code. So may an argument of a format that comes before one which makes an array and keeps it or leaves it empty. A library that calls a clock in a static field outside its initializers is as free to do so as to call the clock itself.
-- **The arrays that reflection returns.** `getDeclaredMethods` and its kin promise no order, and the scan follows only sets and maps. No verdict has been seen to differ for that, and no fix was tried.
-- **The code that builds a check which has no suite.** If it turns a set into a list, each JVM is given another check, and checks that one faithfully. The checker gets only the finished objects, which do not tell where their order came from.
-  The same goes for a predicate that the JDK has wrapped, as with `Predicate.not`, since the wrapper cannot be opened. To refuse every check without a suite would close this, and would take away `check.run()`. `./piecewise check` and `CheckTests.of` always give the suite.
-- **Unchecked casts.** The scan believes declared types. A cast between generic types leaves nothing in the bytecode, so it cannot be refused. The compiler warns of each.
+- **Unchecked casts.** The scan believes declared types, and a cast between generic types leaves nothing in the bytecode. It was tried to let no later type clear a set that had once been declared with enums.
+  That missed a set which is cast as it is made, and refused a harmless generic method that is given both a set of enums and a set of strings. The compiler warns of each such cast.
+- **An identity hash deeper in a text.** A constant array in a record gets past the scan, and so does one that is printed as an `Object`. It was tried to judge the declared parts of records and collections too.
+  That caught the first, but refused any exception whose text names a record with a `byte[]`, thrown or not. To refuse each print of an `Object` caught the second, and refused six of the project's ten suites. Pinned identity hashes gave a false pass, as above.
+  A fresh object differs between the two runs of a handler.
+- **An input that is not known as a draw.** The scan has a list of the JDK's clocks and generators. A constant that is taken from the free memory is not on it, and its verdict split 3 to 5. It was tried to refuse all of `Runtime`, files, the network, properties and the environment.
+  That caught it, but refused a constant such as `Boolean.getBoolean("debug")`, and it is still only a list. Whether such an input differs between two JVMs is not in the code. The verdict of a suite that reads one of those is never remembered.
+- **A draw that a library keeps.** A library or its suite may read a clock or draw a number outside a static initializer, and keep it for the life of the JVM. The two runs then agree.
+  To refuse every draw in a library was tried, and refused MicroRaft, whose builder makes a `Random` that the driver replaces. To count each method that assigns a static field as an initializer was tried too.
+  That caught a field that is filled on first use, but missed a static map, and refused a library that only notes when it was last called.
+- **Reflection in a driven library.** Its target is a value, which the scan knows only if it is spelled out where it is looked up. Nor does the scan follow a set that is passed or returned by reflection, or know an object that unread code has made.
+  To refuse the rest refuses the MicroRaft example, which loads each release by reflection and so calls the one method in which they differ.
+- **The order of methods in a driven library.** The rule for machines was tried there, and refused the MicroRaft example, whose driver takes the one method that has a certain name. How many a filter lets through is not in the code.
+- **The code that builds a check which has no suite.** If it turns a set into a list, each JVM is given another check, and checks that one faithfully. The checker gets the same objects as if the list had been written out, so no look at them can tell.
+  The same goes for a predicate that the JDK has wrapped, as with `Predicate.not`, since the wrapper cannot be opened. It was tried to read the class that runs the check as if it were the suite. That refused all ten test classes that it was given, nine for the reflection in their assertion library.
+  To refuse every check without a suite would close this, and would take away `check.run()`. `./piecewise check` and `CheckTests.of` always give the suite.

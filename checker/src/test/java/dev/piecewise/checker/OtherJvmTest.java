@@ -825,9 +825,17 @@ class OtherJvmTest {
         "for a static initializer");
   }
 
+  static final class Roster {
+    static final List<Name> ALL = List.of(Name.ANN, Name.BOB);
+
+    static Name first() {
+      return Name.ANN;
+    }
+  }
+
   static final class Utilities {
     static final Random RANDOM = new Random();
-    static final Name FIRST = Name.ANN;
+    static final Name FIRST = Roster.first();
 
     static int twice(int number) {
       return 2 * number;
@@ -837,7 +845,7 @@ class OtherJvmTest {
   static final class Doubles extends Looker {
     @Override
     public void receive(Object message, Context context) {
-      seen = Utilities.twice(Name.ANN.name().length());
+      seen = Utilities.twice(Roster.ALL.indexOf(Name.ANN));
     }
   }
 

@@ -443,6 +443,8 @@ final class Impurity {
   /** The static fields that it may assign, or whose contents it may fill. */
   private Stream<FieldModel> changedBy(Call initializer) {
     var part = new Impurity(this, List.of(initializer), uncalled);
+    // What the others do has been read, and does not depend on this one.
+    seen.stream().filter(call -> call.name.equals("<clinit>")).forEach(part.seen::add);
     do {
       part.follow(null);
     } while (part.addAllInitializers());
