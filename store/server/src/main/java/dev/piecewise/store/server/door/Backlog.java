@@ -47,6 +47,9 @@ final class Backlog {
   /** A key that is watched again is kept only once. */
   private final Set<Bytes> watched = new HashSet<>();
 
+  /** How many of the requests may write, and would do so again if they were sent again. */
+  private int plainWrites;
+
   /** The refusals that wait for earlier replies. */
   private int refusals;
 
@@ -75,6 +78,7 @@ final class Backlog {
   void add(Parsed request, long weight) {
     withSocket.add(new Entry(request, weight));
     bytes += weight;
+    plainWrites += isPlainWrite(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
     }
@@ -102,6 +106,7 @@ final class Backlog {
   int answered(Reply reply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
+    plainWrites -= isPlainWrite(entry.request) ? 1 : 0;
     refusals -= entry.refusalsAfter;
     if (reply.equals(Reply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
@@ -116,6 +121,18 @@ final class Backlog {
       watched.clear();
     }
     return entry.refusalsAfter;
+  }
+
+  boolean hasPlainWrites() {
+    return plainWrites > 0;
+  }
+
+  private static boolean isPlainWrite(Parsed request) {
+    return switch (request) {
+      case Call.Data data -> !data.isRead();
+      case Call.SetAllIfAbsent _, Call.Keyspace _ -> true;
+      default -> false;
+    };
   }
 
   private static boolean releases(Call.Control control, Reply reply) {

@@ -65,6 +65,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final byte[] REFUSAL =
       ("-" + Problems.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
 
+  /**
+   * go-redis sends a whole pipeline again if its first reply is this word and a space, though the
+   * writes behind that one have run.
+   */
+  private static final Reply BARE_REFUSAL = new Reply.Problem("TRYAGAIN");
+
   private static final Reply NOT_AN_OPERATOR =
       new Reply.Problem("NOPERM only an operator may change the cluster: send AUTH operator TOKEN");
 
@@ -392,8 +398,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(Reply reply, ByteBuf out) {
     limit.replied();
-    writer.write(reply, out);
-    for (int left = backlog.answered(reply); left > 0; left--) {
+    int refusals = backlog.answered(reply);
+    boolean endangersWrites = backlog.hasPlainWrites() && reply.equals(Problems.TRY_AGAIN);
+    writer.write(endangersWrites ? BARE_REFUSAL : reply, out);
+    for (int left = refusals; left > 0; left--) {
       out.writeBytes(REFUSAL);
     }
   }

@@ -137,6 +137,13 @@ class FrontDoorTest {
   }
 
   @Test
+  void aRefusalWithAWriteBehindItDoesNotMakeGoRedisRepeatThePipeline() throws IOException {
+    assertThat(client.send("INCR away\r\nINCR a\r\nINCR away\r\nGET b\r\n").lines(4))
+        .containsExactly(
+            "-TRYAGAIN", ":1", "-TRYAGAIN the request had no effect; send it again", "$-1");
+  }
+
+  @Test
   void aRefusedCommandDoesNotFailItsNeighboursInOneSlot() throws IOException {
     assertThat(doorstep.connectWith("INCR {away}a\r\nINCR away\r\nINCR {away}a\r\n").lines(3))
         .map(line -> line.split(" ", -1)[0])
