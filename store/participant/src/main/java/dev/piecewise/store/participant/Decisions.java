@@ -45,7 +45,7 @@ final class Decisions {
    * backlog that delays a few wide attempts would grow by their questions, and delay the next. For
    * the same reason a shard asks about one such attempt at a time.
    */
-  static final int FELLOWS_PER_WAIT = 8;
+  private static final int FELLOWS_PER_WAIT = 8;
 
   private final Desk desk;
   private final Settings.Patience patience;

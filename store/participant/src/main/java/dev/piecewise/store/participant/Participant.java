@@ -150,10 +150,6 @@ public final class Participant implements Machine<Object> {
       question.put(context);
       return;
     }
-    if (message instanceof Vouching.Detour(var to, var passed)) {
-      context.send(to, passed);
-      return;
-    }
     if (message instanceof Vouching.Doubt(var ends, int node, long round)) {
       List<Integer> against = reign == null ? List.of() : reign.doubt(ends);
       context.send(context.self(Log.REPLICA), new Log.Canvass(ends, against, node, round));
@@ -250,7 +246,7 @@ public final class Participant implements Machine<Object> {
       case Handover.Message fromKin -> reign.take(fromKin, context);
       case ClockPoll.Reading reading -> reign.take(reading, context);
       case Vouching.Question question -> reign.take(question, context);
-      case Vouching.Answer answer ->
+      case Vouching.Vouched answer ->
           reign.take(answer, context).forEach(it -> receive(it, context));
       case Relay.Answer(var answer) -> reign.take(answer, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");

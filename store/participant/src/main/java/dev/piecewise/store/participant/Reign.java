@@ -273,18 +273,15 @@ final class Reign {
 
   void take(Vouching.Question question, Context context) {
     if (desk.admission.hasRoomToResolve()) {
-      var answer = new Vouching.Answer(question.name(), desk.outbox.origin());
       desk.outbox.sendOnceConfirmed(
-          question.via(),
-          question.via().equals(question.asker())
-              ? answer
-              : new Vouching.Detour(question.asker(), answer));
+          question.notary(),
+          new Vouching.Answer(question.incarnation(), question.number(), desk.outbox.origin()));
     }
     moveOn(context);
   }
 
   /** Returns the messages that have waited for this answer. */
-  List<Object> take(Vouching.Answer answer, Context context) {
+  List<Object> take(Vouching.Vouched answer, Context context) {
     return vouchers.heard(answer, context);
   }
 

@@ -1,12 +1,13 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.shard.Attempt;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Vouching;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,8 @@ import java.util.TreeMap;
  * the last canvass about its shard. A canvass in turn waits for the leader. So either the canvass
  * hears of a citation, or the leader hears that the cited shard has begun anew.
  *
- * <p>Nothing here is stored, and it repeats no question by itself. A message that is lost or
- * dropped is sent again or asked for, and then has its question repeated.
+ * <p>Nothing here is stored, and it repeats no request by itself. A message that is lost or dropped
+ * is sent again or asked for, and then has its request repeated.
  */
 final class Vouchers {
   /** The subject of all of a split's messages. Only the latest from each shard is kept. */
@@ -29,18 +30,22 @@ final class Vouchers {
   private final Desk desk;
   private final int patience;
   private final Map<Integer, Citation> origins = new TreeMap<>();
-  private final Map<Integer, Inquiry> inquiries = new TreeMap<>();
-  private long questions;
+
+  /** Each message waits under one of the shards that it needs to hear from. */
+  private final Map<Integer, Queue> queues = new TreeMap<>();
+
+  private long requests;
+
+  /** The last request from before a canvass. */
+  private long doubted;
 
   private record Held(Object message, Citation origin) {}
 
-  private static final class Inquiry {
+  private static final class Queue {
     /** By subject, so that repeats take no room. */
     final Map<Object, Held> held = new LinkedHashMap<>();
 
-    /** Null until it is asked, and again when a canvass has made the answer worthless. */
-    Vouching.Name name;
-
+    long lastRequest;
     int patrolsLeft;
   }
 
@@ -51,27 +56,25 @@ final class Vouchers {
 
   /** Whether a vote or decision may be acted on now. If not, {@link #heard} may return it. */
   boolean admits(Object subject, Object message, List<Citation> cited, Context context) {
-    if (cited.stream().anyMatch(this::isOfAnotherOwnOrigin)) {
-      // This shard may have lost that vote, and cast another since.
-      context.mark("dropped a citation of another origin");
-      return false;
-    }
-    Citation awaited = null;
+    var unheard = new ArrayList<Citation>(0);
     for (Citation place : cited) {
       if (!isVouchedFor(place)) {
-        awaited = place;
-        Inquiry inquiry = inquiryAbout(place);
-        if (inquiry.name == null || inquiry.patrolsLeft == 0) {
-          // As with the questions about votes, their number grows with the square of the width.
-          inquiry.patrolsLeft = patience * Math.ceilDiv(cited.size(), Decisions.FELLOWS_PER_WAIT);
-          ask(place.shard(), nodesOf(place.shard()), context);
+        if (place.shard() == desk.shard) {
+          // This shard may have lost that vote, and cast another since.
+          context.mark("dropped a citation of another origin");
+          return false;
         }
+        unheard.add(place);
       }
     }
-    if (awaited != null) {
-      inquiryAbout(awaited).held.put(subject, new Held(message, awaited.origin()));
+    if (unheard.isEmpty()) {
+      return true;
     }
-    return awaited == null;
+    Queue queue = hold(subject, message, unheard.getLast());
+    if (queue.lastRequest <= doubted || queue.patrolsLeft == 0) {
+      request(queue, ownersOf(unheard), context);
+    }
+    return false;
   }
 
   /** The same for a message of a split, whose sender may be in no map. */
@@ -80,26 +83,29 @@ final class Vouchers {
     if (isVouchedFor(place)) {
       return true;
     }
-    inquiryAbout(place).held.put(SPLIT, new Held(message, place.origin()));
-    ask(place.shard(), List.of(message.sender()), context);
+    var sender = new ShardMap.Owner(place.shard(), List.of(message.sender()), ShardMap.FOUNDING);
+    request(hold(SPLIT, message, place), List.of(sender), context);
     return false;
   }
 
   /** Returns the messages that may now be offered again. Those of another origin are dropped. */
-  List<Object> heard(Vouching.Answer answer, Context context) {
-    int shard = answer.origin().shard();
-    Inquiry inquiry = inquiries.get(shard);
-    if (inquiry == null || !answer.name().equals(inquiry.name)) {
+  List<Object> heard(Vouching.Vouched news, Context context) {
+    Vouching.Name name = news.name();
+    if (name.incarnation() != context.incarnation()
+        || name.reign() != desk.reign
+        || name.number() <= doubted) {
       return List.of();
     }
-    inquiries.remove(shard);
-    origins.put(shard, answer.origin());
     var released = new ArrayList<>();
-    for (Held held : inquiry.held.values()) {
-      if (held.origin().equals(answer.origin())) {
-        released.add(held.message());
-      } else {
-        context.mark("dropped a citation of another origin");
+    for (Citation origin : news.origins()) {
+      origins.put(origin.shard(), origin);
+      Queue queue = queues.remove(origin.shard());
+      for (Held held : queue == null ? List.<Held>of() : queue.held.values()) {
+        if (held.origin().equals(origin)) {
+          released.add(held.message());
+        } else {
+          context.mark("dropped a citation of another origin");
+        }
       }
     }
     return released;
@@ -107,69 +113,68 @@ final class Vouchers {
 
   void doubt(int shard) {
     origins.remove(shard);
-    if (inquiries.containsKey(shard)) {
-      inquiries.get(shard).name = null;
-    }
+    doubted = requests;
   }
 
   void doubtAll() {
     origins.clear();
-    inquiries.values().forEach(inquiry -> inquiry.name = null);
+    doubted = requests;
   }
 
   void patrol(Set<Attempt> undecided) {
-    for (Inquiry inquiry : inquiries.values()) {
-      inquiry.patrolsLeft = Math.max(0, inquiry.patrolsLeft - 1);
-      inquiry
-          .held
-          .keySet()
-          .removeIf(
-              subject ->
-                  switch (subject) {
-                    case Attempt attempt -> !undecided.contains(attempt);
-                    case Fellow.Resolved stance -> !undecided.contains(stance.attempt());
-                    default -> false;
-                  });
+    for (Queue queue : queues.values()) {
+      queue.patrolsLeft = Math.max(0, queue.patrolsLeft - 1);
+      queue.held.keySet().removeIf(subject -> isSettled(subject, undecided));
     }
+    queues.values().removeIf(queue -> queue.held.isEmpty());
   }
 
-  private boolean isOfAnotherOwnOrigin(Citation place) {
-    return place.shard() == desk.shard && !place.origin().equals(desk.outbox.origin());
+  private static boolean isSettled(Object subject, Set<Attempt> undecided) {
+    return switch (subject) {
+      case Attempt attempt -> !undecided.contains(attempt);
+      case Fellow.Resolved stance -> !undecided.contains(stance.attempt());
+      default -> false;
+    };
   }
 
   private boolean isVouchedFor(Citation place) {
-    return place.shard() == desk.shard || place.origin().equals(origins.get(place.shard()));
+    return place
+        .origin()
+        .equals(place.shard() == desk.shard ? desk.outbox.origin() : origins.get(place.shard()));
   }
 
-  private Inquiry inquiryAbout(Citation place) {
-    return inquiries.computeIfAbsent(place.shard(), _ -> new Inquiry());
+  private Queue hold(Object subject, Object message, Citation awaited) {
+    Queue queue = queues.computeIfAbsent(awaited.shard(), _ -> new Queue());
+    queue.held.put(subject, new Held(message, awaited.origin()));
+    return queue;
   }
 
-  /** The link to the other leader may be cut, so a repeat goes through the followers too. */
-  private void ask(int shard, List<Integer> nodes, Context context) {
-    Inquiry inquiry = inquiries.get(shard);
-    List<Integer> followers = inquiry.name == null ? List.of() : nodesOf(desk.shard);
-    if (inquiry.name == null) {
-      inquiry.name = new Vouching.Name(context.incarnation(), desk.reign, ++questions);
+  /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
+  private void request(Queue queue, List<ShardMap.Owner> shards, Context context) {
+    int self = context.self().node();
+    var name = new Vouching.Name(context.incarnation(), desk.reign, ++requests);
+    var request = new Vouching.Request(name, shards, context.self(Vouching.SHARD));
+    context.send(Vouching.NOTARY.at(self), request);
+    if (queue.lastRequest > doubted) {
+      desk.estate.map().rangesOf(desk.shard).stream()
+          .flatMap(range -> range.owner().nodes().stream())
+          .filter(node -> node != self)
+          .forEach(node -> context.send(Vouching.NOTARY.at(node), request));
     }
-    Ref<Vouching.Message> self = context.self(Vouching.SHARD);
-    for (int node : nodes) {
-      Ref<Vouching.Message> to = Vouching.at(node, shard);
-      context.send(to, new Vouching.Question(inquiry.name, self, self));
-      for (int follower : followers) {
-        if (follower != self.node()) {
-          Ref<Vouching.Message> via = self.on(follower);
-          context.send(
-              via, new Vouching.Detour(to, new Vouching.Question(inquiry.name, self, via)));
-        }
+    queue.lastRequest = requests;
+    queue.patrolsLeft = patience;
+  }
+
+  /** One that the map lacks is left out. Asking for its vote brings its route. */
+  private List<ShardMap.Owner> ownersOf(List<Citation> places) {
+    var wanted = new HashSet<Integer>();
+    places.forEach(place -> wanted.add(place.shard()));
+    var owners = new ArrayList<ShardMap.Owner>();
+    for (ShardMap.Range range : desk.estate.map().ranges()) {
+      if (wanted.remove(range.owner().shard())) {
+        owners.add(range.owner());
       }
     }
-  }
-
-  private List<Integer> nodesOf(int shard) {
-    return desk.estate.map().rangesOf(shard).stream()
-        .findFirst()
-        .map(range -> range.owner().nodes())
-        .orElse(List.of());
+    return owners;
   }
 }

@@ -60,6 +60,9 @@ class LateVoteTest {
         (message, _) -> canvasses.add((Log.Canvass) message),
         Log.REPLICA.at(1, "1"),
         List.of(Log.REPLICA));
+    for (int node = 0; node < 3; node++) {
+      simulation.addNotary(node);
+    }
     for (int shard = 0; shard < 3; shard++) {
       for (int node = 0; node < 3; node++) {
         Ref<?> address = Shard.at(node, shard);
@@ -137,20 +140,21 @@ class LateVoteTest {
 
   @Test
   void norOnAnAnswerFromBeforeTheCanvass() {
-    var questions = new ArrayList<Vouching.Question>();
+    var requests = new ArrayList<Vouching.Request>();
     beginNextReign(1);
     voteAndGoBack();
     prepare(LATE, 1);
     simulation.cutLinks.add(Set.of(0, 1));
     simulation.onlooker =
         (_, message) -> {
-          if (message instanceof Vouching.Question question) {
-            questions.add(question);
+          if (message instanceof Vouching.Request request) {
+            requests.add(request);
           }
         };
     decide(LATE, 1);
     canvass();
-    send(Vouching.at(1, 1), new Vouching.Answer(questions.getFirst().name(), origin(0, 1)));
+    send(
+        Vouching.at(1, 1), new Vouching.Vouched(requests.getFirst().name(), List.of(origin(0, 1))));
     simulation.cutLinks.clear();
 
     assertBalanceSettlesAt(1);
@@ -179,6 +183,29 @@ class LateVoteTest {
     canvass();
 
     assertThat(canvasses).singleElement().matches(it -> it.against().equals(List.of(0)));
+  }
+
+  /** Else the questions would grow with the square of an attempt's width. */
+  @Test
+  void oneQuestionServesAllRequestsBeforeItAndNoLaterOne() {
+    var vouched = new ArrayList<Long>();
+    simulation.onlooker =
+        (_, message) -> {
+          if (message instanceof Vouching.Vouched it) {
+            vouched.add(simulation.sent(Vouching.Answer.class));
+          }
+        };
+    long answers = simulation.sent(Vouching.Answer.class);
+    var first = List.of(new ShardMap.Owner(0, List.of(0), ShardMap.FOUNDING));
+
+    for (int number = 0; number < 100; number++) {
+      var request = new Vouching.Request(new Vouching.Name(0, 0, number), first, Vouching.at(1, 1));
+      simulation.contextOf(Shard.at(1, 1)).send(Vouching.NOTARY.at(1), request);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(vouched).hasSize(100).startsWith(answers + 1);
+    assertThat(vouched.subList(1, 100)).containsOnly(answers + 2);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Vouching;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -69,6 +70,11 @@ final class Simulation {
     var host = new Host(machine, address);
     faces.forEach(face -> hosts.put(address.as(face), host));
     after(0, () -> machine.start(host));
+  }
+
+  @SuppressWarnings("unchecked") // It is sent only its own messages.
+  void addNotary(int node) {
+    add((Machine<Object>) (Machine<?>) new Notary(), Vouching.NOTARY.at(node), Notary.INTERFACES);
   }
 
   Context contextOf(Ref<?> address) {

@@ -5,11 +5,14 @@ import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.junit.CheckTests;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.shard.Fellow;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.participant.Handover;
+import dev.piecewise.store.participant.Notary;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.checks.Replicas;
@@ -30,8 +33,16 @@ class CitedPlacesTest {
                 self -> new Replica(Replicas.TINY, PLACE, Group.idOf(self.name())),
                 Log.REPLICA,
                 Raft.PEER);
+    Piece notaries =
+        Piece.real("notary")
+            .bind(_ -> new Notary(), Vouching.NOTARY)
+            .start(
+                Resharded.SITES.nodes().stream().map(Vouching.NOTARY::at).toArray(Ref<?>[]::new));
     Check check =
-        Resharded.onLogs("store.citations", replicas, it -> it.watchedBy("cited", CitedPlaces::new))
+        Resharded.onLogs(
+                "store.citations",
+                replicas,
+                it -> it.and(notaries).watchedBy("cited", CitedPlaces::new))
             .invariant("leaders have the cited origins", CitedPlaces::leadersHaveTheOrigins)
             .invariant("a cited term has begun", CitedPlaces::termsHaveBegun)
             .search(Search.deep(Resharded.STORM, 12, 20_000));

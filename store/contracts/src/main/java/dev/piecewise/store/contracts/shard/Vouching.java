@@ -4,6 +4,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Reach;
+import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
 /**
@@ -13,6 +14,9 @@ import java.util.List;
 public final class Vouching {
   public static final Interface<Message> SHARD = Interface.of("vouching", Message.class);
 
+  /** One on each node. It puts the questions for that node's leaders. */
+  public static final Interface<ToNotary> NOTARY = Interface.of("notary", ToNotary.class);
+
   private Vouching() {}
 
   /** The address of a shard's replica on a node. */
@@ -20,24 +24,35 @@ public final class Vouching {
     return SHARD.at(node, Integer.toString(shard));
   }
 
-  /** To a shard, from another or from its host. */
+  /** To a shard, from a notary or from its host. */
   public sealed interface Message {}
 
-  /** Tells a question from all others of its asker. */
+  /** From a shard to a notary. */
+  public sealed interface ToNotary {}
+
+  /** Tells a request from all others of its asker. */
   public record Name(long incarnation, long reign, long number) {}
 
-  /**
-   * Asks a leader for the origin of its log.
-   *
-   * @param via the asker, or the replica through which the answer is to go
-   */
-  public record Question(Name name, Ref<Message> asker, Ref<Message> via) implements Message {}
+  /** Asks for the origins of these shards. Answered by {@link Vouched}, if they all answer. */
+  public record Request(Name name, List<ShardMap.Owner> shards, Ref<Message> asker)
+      implements ToNotary {
+    public Request {
+      shards = List.copyOf(shards);
+    }
+  }
 
-  /** The shard had a majority under this origin at some moment after the question was asked. */
-  public record Answer(Name name, Citation origin) implements Message {}
+  /** Each shard had a majority under its origin at some moment after the request was made. */
+  public record Vouched(Name name, List<Citation> origins) implements Message {
+    public Vouched {
+      origins = List.copyOf(origins);
+    }
+  }
 
-  /** Has any replica pass a message on, in case the link between two leaders is cut. */
-  public record Detour(Ref<Message> to, Message message) implements Message {}
+  /** Asks a leader for the origin of its log. The numbers are the notary's. */
+  public record Question(long incarnation, long number, Ref<ToNotary> notary) implements Message {}
+
+  /** From a leader that still led after it was asked. */
+  public record Answer(long incarnation, long number, Citation origin) implements ToNotary {}
 
   /**
    * From the host: these logs are about to go on from disks alone, so earlier answers about them no

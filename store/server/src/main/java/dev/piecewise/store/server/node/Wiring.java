@@ -11,10 +11,12 @@ import dev.piecewise.store.contracts.placement.Chart;
 import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vouching;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.Settings;
+import dev.piecewise.store.participant.Notary;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.placement.Directory;
@@ -69,6 +71,7 @@ final class Wiring {
                 TableReplica.INTERFACES,
                 Participant.INTERFACES,
                 Reconciler.INTERFACES,
+                Notary.INTERFACES,
                 Coordinator.INTERFACES,
                 Host.INTERFACES,
                 Tenant.INTERFACES,
@@ -129,6 +132,7 @@ final class Wiring {
                 self -> new Participant(map, Integer.parseInt(self.name()), participant))
             .drawingOn(Map.of(Participant.MEMORY, memory.shards))
             .placedWith("shard"),
+        bind(Notary.INTERFACES, _ -> new Notary()),
         bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator))
             .drawingOn(
                 Map.of(
@@ -196,6 +200,7 @@ final class Wiring {
   List<Ref<?>> machines() {
     var machines = new ArrayList<Ref<?>>(coordinators());
     machines.addAll(watchers());
+    machines.add(Vouching.NOTARY.at(node));
     machines.add(Post.HOST.at(node));
     return machines;
   }

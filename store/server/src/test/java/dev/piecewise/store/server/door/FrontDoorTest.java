@@ -69,7 +69,9 @@ class FrontDoorTest {
   void aKeyThatIsWatchedAgainIsCountedOnce() throws Exception {
     client.send(("WATCH " + "k".repeat(1_000) + "\r\n").repeat(2_000)).lines(2_000);
 
-    assertThat(doorstep.connect().info("mem_clients_normal")).isLessThan(MEBIBYTE);
+    // A socket reports what it holds just after it has written its replies.
+    var observer = doorstep.connect();
+    await(() -> observer.info("mem_clients_normal") < MEBIBYTE);
   }
 
   @Test
