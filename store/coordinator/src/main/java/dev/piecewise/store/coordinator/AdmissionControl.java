@@ -381,7 +381,13 @@ final class AdmissionControl {
   }
 
   private void tick(AdmissionQueue queue, String why, Context context) {
-    queue.tick(waitingWeight, waitingByClient, clientsResend(), shed, refusing(why, context));
+    queue.tick(
+        waitingWeight,
+        waitingByClient,
+        clientsResend(),
+        shed,
+        context::elapsedMillis,
+        refusing(why, context));
   }
 
   /** For the requests that a queue hands over. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The requests that wait for room under one {@link ConcurrencyLimit}. Clients take turns, so one
@@ -36,6 +37,7 @@ final class AdmissionQueue {
 
   private final Settings.Shedding shedding;
   private final int patienceTicks;
+  private final long patienceMillis;
 
   /** The next flow to be served is first, and so is the oldest request of each. */
   private final SequencedMap<Flow, Deque<OpenRequest>> byFlow = new LinkedHashMap<>();
@@ -61,6 +63,7 @@ final class AdmissionQueue {
     this.limit = limit;
     shedding = settings.admission().shedding();
     patienceTicks = settings.patienceTicks();
+    patienceMillis = patienceTicks * settings.tick().toMillis();
   }
 
   boolean isForAShard() {
@@ -79,7 +82,11 @@ final class AdmissionQueue {
     }
     open.queuedAtTick = ticks;
     var flow = new Flow(open.request.client(), open.request.patient());
-    byFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>(4)).add(open);
+    Deque<OpenRequest> waiting = byFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>(4));
+    if (!waiting.isEmpty()) {
+      open.firstSinceMillis = OpenRequest.NOT_FIRST;
+    }
+    waiting.add(open);
   }
 
   OpenRequest next() {
@@ -113,6 +120,7 @@ final class AdmissionQueue {
       Map<Ref<?>, Integer> clients,
       boolean clientsResend,
       ShedClients shed,
+      LongSupplier elapsedMillis,
       Consumer<OpenRequest> refuse) {
     if (isEmpty()) {
       return;
@@ -133,8 +141,27 @@ final class AdmissionQueue {
           if (sheds && waiting.size() < before) {
             shed.add(flow.client());
           }
+          if (!waiting.isEmpty() && isWideReadWithoutATurn(waiting.getFirst(), elapsedMillis)) {
+            refuse.accept(waiting.removeFirst());
+          }
         });
     byFlow.values().removeIf(Deque::isEmpty);
+  }
+
+  /**
+   * A client that has closed is found out only by a reply. If each of a crowd had its wide read run
+   * for that, the work would go on long after they had gone. The wait is by the clock, since such
+   * work makes the ticks late.
+   */
+  private boolean isWideReadWithoutATurn(OpenRequest first, LongSupplier elapsedMillis) {
+    if (!first.isWideRead) {
+      return false;
+    }
+    long nowMillis = elapsedMillis.getAsLong();
+    if (first.firstSinceMillis == OpenRequest.NOT_FIRST) {
+      first.firstSinceMillis = nowMillis;
+    }
+    return nowMillis - first.firstSinceMillis >= patienceMillis;
   }
 
   /**

@@ -63,6 +63,11 @@ final class Rig implements Context {
     }
   }
 
+  /** Time passes, but the thread is too busy to tick. */
+  void lag(int millis) {
+    nowMillis += millis;
+  }
+
   boolean isAsleep() {
     return timer == null;
   }

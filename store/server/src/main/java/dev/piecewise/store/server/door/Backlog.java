@@ -24,6 +24,8 @@ final class Backlog {
   /** More than MULTI and WATCH ever keep. */
   private static final long MAX_KEPT_BYTES = 2L * Limits.TRANSACTION_BYTES;
 
+  private static final int WIDE_READ_KEYS = 32;
+
   private static final class Entry {
     final Parsed request;
     final long bytes;
@@ -40,6 +42,7 @@ final class Backlog {
   private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
   private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
   private long bytes;
+  private int wideReads;
 
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
@@ -75,6 +78,7 @@ final class Backlog {
   void add(Parsed request, long weight) {
     withSocket.add(new Entry(request, weight));
     bytes += weight;
+    wideReads += isWideRead(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
     }
@@ -102,6 +106,7 @@ final class Backlog {
   int answered(Reply reply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
+    wideReads -= isWideRead(entry.request) ? 1 : 0;
     refusals -= entry.refusalsAfter;
     if (reply.equals(Reply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
@@ -125,6 +130,16 @@ final class Backlog {
   /** After such a reply the connection keeps just what it kept before. */
   private static boolean isRefusal(Reply reply) {
     return reply instanceof Reply.Problem(String text) && text.startsWith("ERR");
+  }
+
+  private static boolean isWideRead(Parsed request) {
+    return request instanceof Call.Data data
+        && data.ops().size() >= WIDE_READ_KEYS
+        && data.isRead();
+  }
+
+  boolean hasWideRead() {
+    return wideReads > 0;
   }
 
   boolean isEmpty() {

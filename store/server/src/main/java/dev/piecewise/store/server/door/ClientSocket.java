@@ -147,7 +147,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean mayParse() {
-    return !saidGoodbye && !resting && !backlog.isFull();
+    return !saidGoodbye && !resting && !backlog.isFull() && !awaitsWideRead();
+  }
+
+  /**
+   * Only a reply shows whether a client is still there. To take in the whole pipelines of a crowd
+   * that has gone would keep the threads busy long afterwards.
+   */
+  private boolean awaitsWideRead() {
+    return backlog.hasWideRead() && shared.clients().isCrowded();
   }
 
   private boolean lacksMemoryFor(long inputBytes) {

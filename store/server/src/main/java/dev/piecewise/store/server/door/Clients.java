@@ -30,7 +30,7 @@ final class Clients {
   private final Map<Channel, Long> leaving = new HashMap<>();
 
   private long leavingBytes;
-  private volatile boolean overdrawn;
+  private volatile long totalBytes;
   private long admitted;
   private long evicted;
 
@@ -70,12 +70,17 @@ final class Clients {
   synchronized void release(Channel client) {
     Long held = leaving.remove(client);
     leavingBytes -= held == null ? 0 : held;
-    overdrawn = heldBytes + leavingBytes > budgetBytes;
+    totalBytes = heldBytes + leavingBytes;
   }
 
   /** Whether the budget is exceeded. That ends by itself, as closed clients are released. */
   boolean isOverdrawn() {
-    return overdrawn;
+    return totalBytes > budgetBytes;
+  }
+
+  /** Whether an eighth of the budget is in use. */
+  boolean isCrowded() {
+    return totalBytes > budgetBytes / 8;
   }
 
   synchronized void nowHolds(Channel client, long bytes) {
@@ -85,7 +90,7 @@ final class Clients {
     } else if (leaving.containsKey(client) && leaving.get(client) < bytes) {
       leavingBytes += bytes - leaving.put(client, bytes);
     }
-    overdrawn = heldBytes + leavingBytes > budgetBytes;
+    totalBytes = heldBytes + leavingBytes;
   }
 
   private void replace(Channel client, Holding before, long bytes) {

@@ -140,6 +140,26 @@ class ClientSocketTest {
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
+  @Test
+  void onACrowdedNodeWhatFollowsAWideReadIsParsedOnlyOnceThatIsAnswered() {
+    String wide = "MGET" + " k".repeat(32) + "\n";
+    receive(wide);
+    receive(wide);
+    assertThat(answerAll()).isEqualTo(2);
+
+    var others = new EmbeddedChannel();
+    clients.admit(others);
+    clients.nowHolds(others, CLIENT_MEMORY / 4);
+    receive("MGET" + " k".repeat(31) + "\n");
+    receive("MSET" + " k v".repeat(32) + "\n");
+    receive(wide);
+    receive(wide);
+    receive("PING\n");
+    assertThat(channel.config().isAutoRead()).isFalse();
+    assertThat(List.of(answerAll(), answerAll(), answerAll())).containsExactly(3, 1, 1);
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
   private void passSeconds(int count) {
     for (int second = 0; second < count; second++) {
       channel.advanceTimeBy(1, TimeUnit.SECONDS);
