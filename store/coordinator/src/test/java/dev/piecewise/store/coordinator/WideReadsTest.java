@@ -32,7 +32,8 @@ class WideReadsTest {
     serveForTenths(39);
     assertThat(rig.answers).doesNotContain(new Answer.TryAgain());
 
-    serveForTenths(21);
+    // Those that have begun take two seconds more. All of them would take thirty.
+    serveForTenths(31);
     assertThat(rig.answers).hasSize(REQUESTS + 1).contains(new Answer.TryAgain());
     assertThat(rig.replies)
         .anyMatch(reply -> reply.tag() == 0 && reply.answer() instanceof Answer.Committed);
