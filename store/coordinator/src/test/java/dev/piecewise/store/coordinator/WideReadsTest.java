@@ -84,6 +84,8 @@ class WideReadsTest {
         switch (rig.sent.get(served).message()) {
           case Shard.Read read -> vote(read.attempt(), read.part());
           case Shard.Prepare prepare -> vote(prepare.attempt(), prepare.part());
+          case Shard.Withdraw check ->
+              rig.tell(new Shard.Voted(check.attempt(), check.slot(), Vote.Refused.CONFLICT));
           default -> {}
         }
       }
