@@ -1,6 +1,6 @@
 # B126: reads across many shards stall a node long after their clients have gone
 
-This bug is partly fixed: the heap is no longer exhausted, but the stall remains. An independent review found it. It shows at faa236d too.
+This bug was fixed in three steps, of which [the last](#the-crowd-that-had-gone) ended the long stall. An independent review found it. It shows at faa236d too.
 
 **How it shows.** For 15 s, 400 clients pipeline `MGET`s of 96 values of 16,000 bytes, one on each shard of a single node, and then leave. The node did not answer a `SET` of another key in the next 33 s.
 Under a like load it served a read again after about 80 s. We saw no wrong answer and no crash, but `docs/wire.md` allows only a delay of a few seconds. With values of one byte and 200 clients there was no delay.
@@ -55,8 +55,41 @@ On a single core they kept the node busy for about 35 s more, during which most 
 - In the participant's `SharedMemoryTest`, `leadersLogNoMoreOfWhatTheyReadThanTheNodeHasRoomFor` and `andLeadersThatKeepToTheirSharesServeThemAll`.
 - In the coordinator's `SharedMemoryTest`, `theWaitingRequestsOfAClientThatHasGoneAreRefusedAndNoOthers`, and `FrontDoorTest.theStoreIsToldOfAClientThatHasGoneButNotOfOneThatHasFinishedSending`.
 
-**Review, and what remains.** An independent test ran eleven crowds on heaps of 256 to 512 MiB. No node died, and no answer was wrong. But the stall remains: with the standard heap and 256 shards, `SET`s still waited over 5 s for 66 to 70 s after the readers had gone,
-as they did before this fix. So they did with values of one byte. The likely cause is the first requests that are described above, in queues that are bounded by weight and not by time. To bound them by time is the fix left to try.
-`known-issues/run B126` runs [wide-reads-stall-a-node.py](../known-issues/scripts/wide-reads-stall-a-node.py), which is expected to fail. It now goes on asking after a first answer, which can come by luck.
+**Review.** An independent test ran eleven crowds on heaps of 256 to 512 MiB. No node died, and no answer was wrong. But the stall remained: with the standard heap and 256 shards, `SET`s still waited over 5 s for 66 to 70 s after the readers had gone,
+as they did before this fix. So they did with values of one byte. The likely cause is the first requests that are described above, in queues that are bounded by weight and not by time.
 
 The same test found one more cost. Values that a vote logs now count twice against the pool, up to 64 KiB for each shard. With a heap of 512 MiB, a transaction that examined 71 MiB and returned 15 MiB of that is now always refused.
+
+## The crowd that had gone
+
+**Cause.** When the last reader had left, the node still had 3,600 connections that looked open, with 376 MB unread in the kernel. A client's close waits behind the data that it has yet to send, so only a reply finds it out.
+The node paid twice before that reply. It parsed each client's whole pipeline, as far as the clients' memory allowed, which kept its threads and its collector busy. Then the first read waited for its turn, among up to 550 at one coordinator, and ran.
+So it got rid of about 50 connections a second, and a new `SET` waited behind them.
+
+**Fix.** A read of 32 keys or more is *wide*.
+
+1. A wide read that has been its client's next request for 4 s without getting a turn is answered `-TRYAGAIN`. No shard has heard of it. The wait is by the clock, since ticks come late on such a thread. A client that has gone answers with a reset, which ends the rest of its work.
+2. While clients hold an eighth of their memory, a socket with an unanswered wide read parses no further input. What one read of the socket brought is still parsed whole.
+
+**What failed.** Neither part is enough. With only the first, `SET`s still went unanswered 29 s after the readers had gone, when we stopped watching. With only the second, they did so after 43 s.
+
+**Result.** The case in `known-issues/` passed, and has left. The table has one run of each load, with 400 clients for 30 s and 256 shards. It gives the time from the last reader's leaving to the end of the last `SET` that got no `OK` within 5 s.
+
+| Load | Before | After |
+|---|---|---|
+| 256 values of 16,000 bytes, three cores | 40 s, and 66 s in the review | 5 s |
+| The same on two cores | 70 s in the review | 11 s |
+| The same with a heap of 512 MiB | | 5 s |
+| The same on three nodes of 512 MiB | Up to 32 s in the review | None was late |
+| The same values on one shard | 20 and 55 s in the review | None was late |
+| Values of one byte | 63 s in the review | 11 s |
+| A `PING` first, and other keys in each read | | None was late |
+| Reads of 31 keys, which are not wide, on two cores | | 6 s |
+
+**Cost.** A living client's wide read is now refused where it would have waited for over 4 s for a turn, and on a crowded node its pipeline is taken in more slowly. `docs/wire.md` says both.
+A hundred clients that each pipelined a hundred reads of a hundred keys, and read the replies, had all 15,000 served on two cores.
+
+**Not covered.** Others are still delayed while such a crowd is there, and for up to about 11 s afterwards. A crowd of wide writes was not tried.
+
+**Tests.** `WideReadsTest.aCrowdsWideReadsAreRefusedOnceTheyHaveHadNoTurnForFourSeconds` fails without the first part, and the other three tests there guard what must still wait.
+`ClientSocketTest.onACrowdedNodeWhatFollowsAWideReadIsParsedOnlyOnceThatIsAnswered` fails without the second.

@@ -15,3 +15,5 @@ On so slow a machine twenty wide writes take a second even in their fair turns. 
 **Review.** An independent review overloaded one node of three with slow syncs: up to 60 connections, ids sent twice, values of 300 KB, and 7 s without a majority. No sum was wrong, every call had its reply, and the node stayed within 1.6 GB.
 Beside four connections with 1,500 calls open, ten with 20 were refused 13 times, and 1,162 times with `few` set to 0. The four were shed both times. Where all wrote the same few keys, modest connections were still refused often; the review did not find out why.
 Only calls in the coordinator's queues count as waiting. Four connections with 1,500 calls open and an `ECHO` after each were not shed, and waited up to 98 s. The likely cause is that each had one call there at a time; that run was not repeated without the fix.
+The code bears that out. `ECHO` keeps its order against everything, as `docs/wire.md` says, so such a connection runs one `TXN` at a time, and its last call waits for 1,499 commits of its own.
+It adds no more load than a client without a pipeline, so shedding it would cure nothing. We left it as it is, and did not repeat the run.

@@ -574,6 +574,7 @@ An independent review read these against 732ad036. It ran the three tests, which
 
 The old case, with 96 shards and 512 MiB, passes since the fix, and stopped at the first answer. The new one has 256 shards and the standard heap, and goes on asking for 20 s.
 An independent review found that it shows the same symptom, and passes without the crowd. It also found that the two patches above plant the same bugs as before.
+That case has since left `known-issues/`, unchanged, because it passes. The coordinator's `Rig` gained `lag`, which only `WideReadsTest` uses.
 
 ## A race in `FlippedBytesTest`
 
