@@ -58,6 +58,18 @@ class ForemanTest {
     assertThat(directory.outcomeOf(move)).isEqualTo(new Outcome.Done());
   }
 
+  @Test
+  void aNewLeaderBeginsNoMoveToANodeThatItHasNotHeard() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
+    directory.dead.add(4);
+    directory.elect();
+    directory.pass(1);
+
+    directory.ask(new Change.Move(0, List.of(1, 2, 4)));
+
+    assertThat(directory.chart().group(0).orElseThrow().task()).isEmpty();
+  }
+
   /** A topology that has gone back may show only the founding of a child that has the slots. */
   @Test
   void aChildThatIsBeingFoundedIsDroppedOnlyOnItsParentsWord() {
