@@ -14,6 +14,7 @@ final class Desk {
   final Bookmark bookmark;
   final Keyspace keyspace;
   final Locks locks;
+  final Vouchers vouchers;
   final Telling telling;
   final Admission admission;
   final Bodies bodies;
@@ -27,7 +28,8 @@ final class Desk {
     bookmark = new Bookmark(outbox, settings.copying());
     keyspace = new Keyspace(workspace, outbox, bookmark, settings.generationsKept());
     locks = new Locks(workspace, settings);
-    telling = new Telling(outbox, locks);
+    vouchers = new Vouchers(this, settings);
+    telling = new Telling(outbox, locks, vouchers);
     admission = new Admission(workspace, outbox, settings.limits());
     bodies = new Bodies(reign, workspace, outbox, locks, settings);
   }

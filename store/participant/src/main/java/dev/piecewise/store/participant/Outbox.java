@@ -131,6 +131,10 @@ final class Outbox {
     }
   }
 
+  boolean isCitable() {
+    return start != null;
+  }
+
   Citation origin() {
     return start.origin();
   }

@@ -41,7 +41,6 @@ final class Reign {
   private final OutcomeSearch outcomeSearch;
   private final Frontier frontier = new Frontier();
   private final Stall stall;
-  private final Vouchers vouchers;
   private final Duration patrolPeriod;
   private final List<Bytes> summary = new ArrayList<>(RowKeys.SUMMARY);
 
@@ -81,7 +80,6 @@ final class Reign {
     adoption = new Adoption(desk, pageRows);
     outcomeSearch = new OutcomeSearch(desk, pageRows);
     stall = new Stall(desk.outbox, settings.patience());
-    vouchers = new Vouchers(desk, settings);
     patrolPeriod = settings.patience().patrol();
     settings.upkeep().ifPresent(_ -> summary.addAll(RowKeys.UPKEEP));
   }
@@ -163,7 +161,7 @@ final class Reign {
       case Shard.CitingDecide(var decide, var cited) -> {
         if (!holdsKeys(decide.attempt())) {
           take(decide, context);
-        } else if (vouchers.admits(decide.attempt(), request, cited, context)) {
+        } else if (desk.vouchers.admits(decide.attempt(), request, cited, context)) {
           cited.forEach(desk.outbox::cite);
           take(decide, context);
         }
@@ -210,7 +208,7 @@ final class Reign {
       case Fellow.Resolved resolved -> decisions.heard(resolved, context);
       case Fellow.CitableStance(var resolved, var place) -> {
         if (holdsKeys(resolved.attempt())
-            && vouchers.admits(resolved, message, List.of(place), context)) {
+            && desk.vouchers.admits(resolved, message, List.of(place), context)) {
           desk.outbox.cite(place);
           decisions.heard(resolved, context);
         }
@@ -265,7 +263,7 @@ final class Reign {
     // A split that can still be called off must not depend on its child.
     if (citable.message() instanceof Handover.Receipt receipt && !splitting.isEndedBy(receipt)) {
       take(receipt, context);
-    } else if (vouchers.admits(citable, context)) {
+    } else if (desk.vouchers.admits(citable, context)) {
       citable.cited().forEach(desk.outbox::cite);
       take(citable.message(), context);
     }
@@ -282,12 +280,12 @@ final class Reign {
 
   /** Returns the messages that have waited for this answer. */
   List<Object> take(Vouching.Vouched answer, Context context) {
-    return vouchers.heard(answer, context);
+    return desk.vouchers.heard(answer, context);
   }
 
   /** Returns the shards that lack what it has acted on, even if it has yet to log that. */
   List<Integer> doubt(List<Reach> ends) {
-    ends.forEach(end -> vouchers.doubt(end.shard()));
+    ends.forEach(end -> desk.vouchers.doubt(end.shard()));
     return ends.stream().filter(desk.outbox::citesMoreThan).map(Reach::shard).toList();
   }
 
@@ -462,7 +460,7 @@ final class Reign {
 
   private void inspect(Reconciliation.Inspect order, Context context) {
     // A forced log goes on without a canvass.
-    vouchers.doubtAll();
+    desk.vouchers.doubtAll();
     boolean owner = desk.estate.ownsAny();
     if (owner) {
       forgetting.restoreSeal(order.forgottenBelow(), context);
@@ -608,7 +606,7 @@ final class Reign {
 
   private void patrol(Context context) {
     patrolDue = false;
-    vouchers.patrol(decisions.undecided());
+    desk.vouchers.patrol(decisions.undecided());
     decisions.patrol(context);
     voting.patrol(context);
     stall.patrol();

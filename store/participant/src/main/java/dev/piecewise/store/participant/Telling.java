@@ -14,27 +14,31 @@ import java.util.List;
  * waits only for the votes that are told. Meanwhile later votes are cast and logged as ever, but
  * held back, or a hot key would always have one that is told.
  *
- * <p>A vote is held back only for older attempts, so these waits form no cycle, with each other or
- * with those in {@link Locks}. Nothing of this is logged: a new leader takes every vote as told.
+ * <p>A vote is held back only for older attempts, or briefly for {@link Vouchers}, so these waits
+ * form no cycle, with each other or with those in {@link Locks}. Nothing of this is logged: a new
+ * leader takes every vote as told.
  */
 final class Telling {
   private record Untold(Ticket ticket, Shard.Voted vote, long write) {}
 
   private final Outbox outbox;
   private final Locks locks;
+  private final Vouchers vouchers;
   private final Deque<Untold> unlogged = new ArrayDeque<>();
   private final List<Untold> heldBack = new ArrayList<>();
 
   /** Whether some that are held back may be free to go. */
   private boolean stirred;
 
-  Telling(Outbox outbox, Locks locks) {
+  Telling(Outbox outbox, Locks locks, Vouchers vouchers) {
+    this.vouchers = vouchers;
     this.outbox = outbox;
     this.locks = locks;
   }
 
   /** Takes a vote that the next write logs. */
-  void add(Ticket ticket, Shard.Voted vote) {
+  void add(Ticket ticket, Shard.Voted vote, Context context) {
+    vouchers.expectFellowsOf(ticket, context);
     ticket.told = false;
     ticket.patrols = 0;
     unlogged.add(new Untold(ticket, vote, outbox.nextWrite()));
@@ -97,7 +101,7 @@ final class Telling {
 
   private boolean tell(Untold untold, Context context) {
     Ticket ticket = untold.ticket();
-    if (!ticket.told && !locks.isBehindRead(ticket)) {
+    if (!ticket.told && !locks.isBehindRead(ticket) && !vouchers.delays(ticket)) {
       stirred |= locks.noteTold(ticket);
     }
     if (ticket.told) {

@@ -241,7 +241,7 @@ final class Voting {
       cast(ticket.attempt, vote);
     }
     if (ticket.spansShards() && !(vote instanceof Vote.No)) {
-      telling.add(ticket, voted(ticket, vote));
+      telling.add(ticket, voted(ticket, vote), context);
       decisions.await(ticket);
     } else {
       outbox.sendOnceDurable(ticket.client, voted(ticket, vote));

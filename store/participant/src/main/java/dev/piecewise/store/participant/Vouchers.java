@@ -34,6 +34,9 @@ final class Vouchers {
   /** Each message waits under one of the shards that it needs to hear from. */
   private final Map<Integer, Queue> queues = new TreeMap<>();
 
+  /** For each shard that a vote has had asked in vain so far, the patrols that votes still wait. */
+  private final Map<Integer, Integer> expected = new TreeMap<>();
+
   private long requests;
 
   /** The last request from before a canvass. */
@@ -52,6 +55,36 @@ final class Vouchers {
   Vouchers(Desk desk, Settings settings) {
     this.desk = desk;
     patience = settings.patience().beforeResolving();
+  }
+
+  /** Asks ahead for what the decision on this attempt will need. */
+  void expectFellowsOf(Ticket ticket, Context context) {
+    if (!desk.outbox.isCitable()) {
+      return;
+    }
+    var unheard = new ArrayList<ShardMap.Owner>(0);
+    for (int slot : ticket.slots) {
+      ShardMap.Owner fellow = desk.estate.map().ownerOf(slot);
+      if (fellow.shard() != desk.shard
+          && !origins.containsKey(fellow.shard())
+          && expected.putIfAbsent(fellow.shard(), patience) == null) {
+        unheard.add(fellow);
+      }
+    }
+    if (!unheard.isEmpty()) {
+      request(new Queue(), unheard, context);
+    }
+  }
+
+  /**
+   * Whether a vote should wait a little for that. Else a fellow that failed just after the commit
+   * would keep its keys locked here.
+   */
+  boolean delays(Ticket ticket) {
+    return !expected.isEmpty()
+        && ticket.slots.stream()
+            .anyMatch(
+                slot -> expected.getOrDefault(desk.estate.map().ownerOf(slot).shard(), 0) > 0);
   }
 
   /** Whether a vote or decision may be acted on now. If not, {@link #heard} may return it. */
@@ -96,9 +129,11 @@ final class Vouchers {
         || name.number() <= doubted) {
       return List.of();
     }
+    desk.telling.stir();
     var released = new ArrayList<>();
     for (Citation origin : news.origins()) {
       origins.put(origin.shard(), origin);
+      expected.remove(origin.shard());
       Queue queue = queues.remove(origin.shard());
       for (Held held : queue == null ? List.<Held>of() : queue.held.values()) {
         if (held.origin().equals(origin)) {
@@ -122,6 +157,10 @@ final class Vouchers {
   }
 
   void patrol(Set<Attempt> undecided) {
+    if (expected.containsValue(1)) {
+      desk.telling.stir();
+    }
+    expected.replaceAll((_, patrols) -> Math.max(0, patrols - 1));
     for (Queue queue : queues.values()) {
       queue.patrolsLeft = Math.max(0, queue.patrolsLeft - 1);
       queue.held.keySet().removeIf(subject -> isSettled(subject, undecided));

@@ -143,7 +143,6 @@ class LateVoteTest {
     var requests = new ArrayList<Vouching.Request>();
     beginNextReign(1);
     voteAndGoBack();
-    prepare(LATE, 1);
     simulation.cutLinks.add(Set.of(0, 1));
     simulation.onlooker =
         (_, message) -> {
@@ -151,6 +150,7 @@ class LateVoteTest {
             requests.add(request);
           }
         };
+    prepare(LATE, 1);
     decide(LATE, 1);
     canvass();
     send(
@@ -206,6 +206,28 @@ class LateVoteTest {
 
     assertThat(vouched).hasSize(100).startsWith(answers + 1);
     assertThat(vouched.subList(1, 100)).containsOnly(answers + 2);
+  }
+
+  @Test
+  void aShardThatFailsJustAfterAFirstCommitKeepsNoKeyLockedElsewhere() {
+    beginNextReign(1);
+    prepare(LATE, 0, 1);
+    simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
+    decide(LATE, 1);
+
+    assertThat(leaders.get(1).status().undecided()).isZero();
+  }
+
+  @Test
+  void forWhichAVoteWaitsButNotForLong() {
+    beginNextReign(1);
+    simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
+    places.clear();
+    prepare(LATE, 1);
+    assertThat(places).isEmpty();
+
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(places).containsKey(1);
   }
 
   @Test

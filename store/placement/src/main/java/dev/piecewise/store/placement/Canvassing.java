@@ -134,7 +134,9 @@ final class Canvassing {
     if (2 * (silent.size() + doubtful.size()) > voters.size()) {
       return Stream.concat(silent.stream(), doubtful.stream()).toList();
     }
-    return anyRuns && !includesLatestLeader(answers.values()) ? voters : List.of();
+    return anyRuns && !includesLatestLeader(answers.values())
+        ? Stream.concat(silent.stream(), answers.keySet().stream()).toList()
+        : List.of();
   }
 
   private static boolean includesLatestLeader(Collection<Post.Objections> answers) {
