@@ -157,7 +157,10 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     } else if (logsLost) {
       steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
     }
-    if (steps.isEmpty() && causes.containsKey(UNCORROBORATED)) {
+    if (steps.isEmpty() && causes.containsKey(REMOVED)) {
+      return "Wait for an election. If none succeeds, the recovery that removed its members has not"
+          + " ended: run `recover --accept-data-loss` again.";
+    } else if (steps.isEmpty() && causes.containsKey(UNCORROBORATED)) {
       return "Start the nodes of every other shard. If it still does not serve, though they reach"
           + " each other, the disks are from different moments: put back a set that was taken"
           + " while no node ran, or if there is none, run `recover --accept-data-loss`.";

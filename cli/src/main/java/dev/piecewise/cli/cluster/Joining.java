@@ -51,6 +51,10 @@ final class Joining {
     ClusterConfig config = Survey.configAt(Exit.onBadInput(() -> Address.parse(contact)));
     requireAllowed(tuning, config);
     if (idIn(config).isEmpty()) {
+      if (Files.exists(data.resolve("owner"))) {
+        throw new Exit(
+            Exit.BAD_INPUT, data + " is another node's folder: a new node needs an empty one.");
+      }
       Ports.requireFree(List.of(self));
       Petition.requireDone(Petition.toJoin(self, secret).put(Survey.of(config), LIMIT));
       config = Survey.of(config).config();

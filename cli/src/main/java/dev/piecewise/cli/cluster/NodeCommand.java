@@ -154,6 +154,11 @@ public final class NodeCommand implements Callable<Integer> {
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
     }
+    if (self.removed()) {
+      // Success, so that a service manager which restarts failures leaves the node stopped.
+      out.printf("Node %d has been removed from the cluster, and does not start.%n", id);
+      return Exit.HELD;
+    }
     // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
     var ended = new FutureTask<>(() -> System.in.transferTo(OutputStream.nullOutputStream()));
     if (untilEndOfInput) {

@@ -49,6 +49,12 @@ class DiagnosisTest {
   }
 
   @Test
+  void onlyAnotherRecoveryEndsOneThatWasInterrupted() {
+    assertThat(unavailable(ReplicaCondition.REMOVED, ReplicaCondition.REMOVED, WELL).cure())
+        .contains("`recover --accept-data-loss` again");
+  }
+
+  @Test
   void aSoleMemberWaitsEvenForOneNode() {
     assertThat(Diagnosis.ofUnavailable(Map.of(0, RESTARTED)).awaiting(List.of(3), 0).cure())
         .startsWith("Start node 3, or if it is lost for good, run `recover --lost 3 ");

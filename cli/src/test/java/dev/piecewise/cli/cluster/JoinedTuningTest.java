@@ -3,6 +3,8 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +13,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 class JoinedTuningTest {
   @TempDir Path dir;
+
+  @Test
+  void aFoundersFolderIsRefusedBeforeAnyNodeHasJoined() throws Exception {
+    int port = Ports.freeFor(2);
+    var other = Ports.member(1, port, false);
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      Verb.run(
+              "node",
+              "--join=127.0.0.1:" + cluster.port(0),
+              "--as=" + other.client() + "," + other.peer(),
+              "--data=" + cluster.data(0),
+              "--secret-file=" + new ClusterFolder(dir).secretFile().path())
+          .isRefused("is another node's folder");
+
+      assertThat(cluster.status().nodes()).hasSize(1);
+    }
+  }
 
   @Test
   void aNodeThatJoinsDoesNotTakeOverItsContactsLeaveToFlush() throws Exception {

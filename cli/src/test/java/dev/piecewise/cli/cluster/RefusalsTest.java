@@ -3,11 +3,13 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.Verb;
+import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +93,29 @@ class RefusalsTest {
     Path diary = Files.createFile(Files.createDirectory(dir.resolve("log")).resolve("diary.log"));
     isRefused(node(client, peer, dir), "holds data but no readable file named owner");
     assertThat(diary).exists();
+  }
+
+  @Test
+  void aNodeThatIsDescribedAsRemovedEndsWithSuccess() throws IOException {
+    var members =
+        List.of(Ports.member(0, port, false), Ports.member(1, port, false).asJoined().asRemoved());
+    Path file = dir.resolve("cluster.json");
+    Folders.writeConfig(file, new ClusterConfig("books", 1, members, null));
+    var secret = new SecretFile(dir.resolve("secret"));
+    secret.draw();
+
+    Verb verb =
+        Verb.run(
+            "node",
+            "--config",
+            file,
+            "--id=1",
+            "--data",
+            dir.resolve("data"),
+            "--secret-file",
+            secret.path());
+
+    assertThat(verb.succeeds().out()).contains("has been removed");
   }
 
   private static Verb node(String client, String peer, Path data, String... more) {
