@@ -458,3 +458,57 @@ promises about data under *No recovery*. But at this commit `docs/wire.md` says,
 **Left out, for lack of time:** the 66 restarts, seven of the nine faults behind B146 to B179, the 23 faults before those, the single trials, and `known-issues/run`. So the open bugs were not tried, and the promises that they break cannot be called kept.
 P56, P65 to P69 and P71 to P77 were not exercised. P12 is shown to mean synced, but not strictly synced twice. The four new faults were each run once, with no control, and not on a commit that has their bugs.
 In three of them the judged clients began only after `recover`, and the load before it was held against what `recover` said. No added fault met overload or wrong clocks.
+
+## The frozen list, after the fixes to B187 and the second parts of B23, B184 and B186
+
+An independent test held 25148a28 to the same 77 promises, with the same clients and an unchanged judge. Each node was its own process, on five cores of a busy machine, with two runs at a time, for 53 minutes in all.
+**The recorded runs, of 2.7 million requests, found no new loss of data and no new wrong value. All eleven known issues still break promises, P65 is unmet, and `recover` now breaks a small part of P54.**
+
+It ran 20 of the 47 faults that earlier sections added, and added eight:
+
+- **Wide writes** go to all of 256 shards, and all nodes then restart in heaps of 512 MiB (B182).
+- **Two have a shard go back in place, serve and split** before `recover` (B187). In one of them the parent's nodes are lost, and the child restarts.
+- **Two put every log back to before a split** that only one table has saved. If it is the child's, new splits follow under load (B186). If it is the parent's, `recover` is killed as it makes the split again (B188).
+- **One kills a node as a split is asked for** (B184), **one has a replica lag during the canvass** (B23), and **one sends a pipeline again** as go-redis does (B185).
+
+Every run was at 25148a28, and every run that takes a seed had 26432.
+
+| Run | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|
+| Default acts | 847,837 | 101,206 | Held, with 52 promises exercised. It did not reach the faults of P40 and P45 |
+| The main act with only those two faults | 254,915 | 43,366 | Held |
+| The main act after a `recover`, with two children whose ids have ten digits | 417,628 | 58,114 | Held |
+| All twelve faults of disks, in three runs | 507,892 | 61,183 | Held |
+| Ten power cuts of all nodes | 9,586 transfers | 6,982 | Held |
+| New: the forgotten split, the dead node at a split, and the killed `recover` | 50,286 | 7,685 | **The killed `recover` broke P54** (B188). The others held |
+| New: the wide writes | 17,346 | 2,126 | Held. No folder passed 381 MiB, and all was healthy 27 s after the start |
+| New: both losses before a split, the lagging replica, and the pipeline | 42,279 | 5,848 | **The pipeline broke P31** (B185), since one `INCR` ran four times. The others held |
+| The canvass, the open split, the founding and the lost splits, in two runs | 38,479 | 5,496 | Held |
+| The four missed moves and the taken address, in three runs | 230,490 | 21,947 | Held |
+| Restarts in mid-move, and `recover` in a split | 102,331 | 13,530 | Held |
+| Syncs of 200 ms, and every log lost | 18,384 | 1,656 | Held |
+| The crowd of readers, and a restore in place | 49,634 | 6,793 | Held |
+| Three topologies | 17,801 | 2,490 | Held |
+| A plain `recover`, and the snapshots of running nodes | 28,773 | 3,307 | Held |
+| The suspended `recover`, and the shard that is down, in two runs | 86,896 | 7,284 | Held |
+| `recover` on a healthy cluster and then a split, twice, with a control | | | **P54 was broken both times** (see below) |
+| The same, after which all logs go back, and `recover` and the split are repeated | | | Held. The second child got another id |
+| `check --all --time 10s` (B181) | | | It ended after 11.8 s, as inconclusive |
+| Single trials of P51, P57, P59 and P65 | | | **P65 was unmet. P57 was reported**, by a mistake of the check. The others held |
+| P57 again, after the correction | | | Held |
+| All eleven cases of `known-issues/run`, in two runs | | | **All showed their bugs** |
+
+**P54.** The list says that `recover` changes nothing on a healthy cluster. Since B186's fix it changes the ids of all later children: the first was 1210427048, and in the control it was 2. No data was harmed, and `docs/running.md` admits the change.
+Both clusters drew the same id, because the lot depends only on the epoch until the directory has begun an era. No case was found in which that does harm.
+
+**The mistake of the check.** The trial of P57 turned "format 6" into "format 7", but folders now have format 7, so it changed nothing and the node rightly started. It now writes format 99 over any version.
+
+**Broken promises**, each by a known issue:
+
+- **P1, P3, P7 and P8** by B19 and B26, **P3 and P7** by B135, and **P2 and P10** by B23.
+- **P21 and P23** by B7, **P31** by B185, **P34** by B16 and B73, **P49** by B126, **P54** by B188, and **P70** by B28.
+- **P65 is unmet**, as before.
+
+**Left out, for lack of time:** 27 of the earlier faults, among them the 66 restarts, the old members in mid-move, the watches across a loss, and seven of the ten real losses. P66 to P69 and P71 to P77 were not exercised, and P56 only by the wide writes.
+P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried. The eight new faults were each run once, with no control, and not on a commit that has their bugs.
+In six of them the judged clients began only after `recover`, and in four of those the load before it was held against what `recover` said. No added fault met overload or wrong clocks.
