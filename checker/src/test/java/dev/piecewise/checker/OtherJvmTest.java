@@ -4,6 +4,7 @@ import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
@@ -901,6 +902,105 @@ class OtherJvmTest {
     Check plain = looking(Idle::new);
     Check check = plain.of(plain.subject().watchedBy("lenient", Lenient::new));
     assertThat(Fixtures.violationOf(check, OPTIONS).promise()).contains("calls Random.<init>");
+  }
+
+  interface Dice {
+    long roll();
+  }
+
+  record Real() implements Dice {
+    @Override
+    public long roll() {
+      return System.currentTimeMillis() / 1_000_000_000;
+    }
+  }
+
+  record Loaded() implements Dice {
+    @Override
+    public long roll() {
+      return 6;
+    }
+  }
+
+  static final class Box {
+    static final Dice REAL = new Real();
+    static final Dice LOADED = new Loaded();
+  }
+
+  enum Cup implements Dice {
+    REAL {
+      @Override
+      public long roll() {
+        return System.currentTimeMillis() / 1_000_000_000;
+      }
+    }
+  }
+
+  record Rolls(Dice dice) implements Machine<Object> {
+    @Override
+    public void receive(Object message, Context context) {
+      dice.roll();
+    }
+  }
+
+  static final class RollsAConstant extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Box.REAL.roll();
+    }
+  }
+
+  static final class RollsAnEnum extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Cup.REAL.roll();
+    }
+  }
+
+  record WatchesTheDice() implements Monitor {
+    @Override
+    public void observe(Event event) {
+      Box.REAL.roll();
+    }
+  }
+
+  static final class Injecting implements Suite {
+    @Override
+    public List<Check> checks() {
+      return List.of(looking(() -> new Rolls(new Real())));
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aStepMayNotDrawThroughAnObjectThatOtherCodeMade() {
+    Check plain = looking(Idle::new);
+    Check watched = plain.of(plain.subject().watchedBy("dice", WatchesTheDice::new));
+    Check injected = new Injecting().checks().getFirst();
+    String why = "roll calls System.currentTimeMillis for a step";
+    return Stream.of(
+        dynamicTest("injected", () -> assertRefused(injected, OPTIONS.suite(Injecting.class), why)),
+        dynamicTest("constant", () -> assertRefused(looking(RollsAConstant::new), OPTIONS, why)),
+        dynamicTest("enum", () -> assertRefused(looking(RollsAnEnum::new), OPTIONS, why)),
+        dynamicTest("monitor", () -> assertRefused(watched, OPTIONS, why)));
+  }
+
+  record Drum() {
+    long roll() {
+      return System.nanoTime();
+    }
+  }
+
+  static final class Cheating implements Suite {
+    @Override
+    public List<Check> checks() {
+      return List.of(between(() -> new Greeter(new Drum()), () -> new Rolls(Box.LOADED)));
+    }
+  }
+
+  @Test
+  void butAnUnusedConstantOrAMethodOfTheSameNameIsNoDraw() {
+    assertThat(new Cheating().checks().getFirst().run(OPTIONS.suite(Cheating.class)).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
   }
 
   static final class PrintsAReferredPong extends Looker {

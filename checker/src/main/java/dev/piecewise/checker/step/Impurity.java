@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.machine.Machine;
@@ -95,6 +96,11 @@ final class Impurity {
   /** The methods of a suite that build its checks. */
   private static final Set<String> BUILDS = Set.of("<init>", "checks", "plans", "counterparts");
 
+  private static final Set<String> PIECES = Set.of(nameOf(Machine.class), nameOf(Monitor.class));
+
+  /** The methods of machines and monitors that the checker calls. */
+  private static final Set<String> HANDLES = Set.of("start", "receive", "remind", "observe");
+
   /** Where the checker's own classes are, which are not read. */
   private static final String CHECKER =
       Suite.class.getResource("Suite.class").toString().replace("Suite.class", "");
@@ -144,6 +150,9 @@ final class Impurity {
   /** Takes a lambda and the instruction after it, and tells whether its body is left unread. */
   private final BiPredicate<InvokeDynamicInstruction, CodeElement> uncalled;
 
+  /** Takes a class that is constructed and a call, and tells whether it may get that call. */
+  private final BiPredicate<String, Call> receives;
+
   private final List<ClassLoader> loaders;
   private final Set<MethodModel> reached = new LinkedHashSet<>();
   private final Set<Access> accesses = new LinkedHashSet<>();
@@ -156,6 +165,7 @@ final class Impurity {
     this.program = program;
     this.whole = whole;
     uncalled = (_, _) -> false;
+    receives = (_, _) -> true;
     classes = new HashMap<>();
     // Sorted, so that the same finding comes first in every JVM.
     List<Class<?>> roots =
@@ -169,8 +179,12 @@ final class Impurity {
 
   /** Reads a part of another's program, from these calls on. */
   private Impurity(
-      Impurity read, List<Call> from, BiPredicate<InvokeDynamicInstruction, CodeElement> uncalled) {
+      Impurity read,
+      List<Call> from,
+      BiPredicate<InvokeDynamicInstruction, CodeElement> uncalled,
+      BiPredicate<String, Call> receives) {
     this.uncalled = uncalled;
+    this.receives = receives;
     program = read.program;
     whole = false;
     classes = read.classes;
@@ -290,16 +304,91 @@ final class Impurity {
             .flatMap(suite -> callsInto(nameOf(suite)))
             .filter(call -> BUILDS.contains(call.name))
             .toList();
-    return drawFrom(seen.stream().filter(call -> call.name.equals("<clinit>")).toList())
+    List<Call> initializers = seen.stream().filter(call -> call.name.equals("<clinit>")).toList();
+    return drawFrom(initializers, receives)
         .map(call -> call + " for a static initializer")
-        .or(() -> drawFrom(building).map(call -> call + " for the suite's checks"));
+        .or(() -> drawFrom(building, receives).map(call -> call + " for the suite's checks"))
+        .or(
+            () ->
+                whole && !program.driven()
+                    ? drawInAStep(initializers, building)
+                    : Optional.empty());
+  }
+
+  /** A handler may draw through an object that an initializer, a suite or a factory has made. */
+  private Optional<String> drawInAStep(List<Call> initializers, List<Call> building) {
+    Stream<String> pieces =
+        building.isEmpty()
+            ? program.roots().stream().filter(it -> !it.isHidden()).map(Impurity::nameOf).sorted()
+            : seen.stream().filter(call -> call.name.equals("<init>")).map(Call::owner);
+    Stream<Call> handlers =
+        pieces
+            .filter(it -> withAncestors(it).anyMatch(PIECES::contains))
+            .flatMap(this::callsInto)
+            .filter(call -> HANDLES.contains(call.name));
+    Stream<Call> functions =
+        program.roots().stream()
+            .filter(Class::isHidden)
+            .sorted(Comparator.comparing(Class::getName))
+            .flatMap(lambda -> bodiesOf(lambda, CALLED_BY_THE_CHECKER));
+    Set<String> inUse = madeForUse();
+    return drawFrom(
+            Stream.of(initializers.stream(), building.stream(), functions, handlers)
+                .flatMap(each -> each)
+                .toList(),
+            (made, call) -> inUse.contains(made) && mayGet(made, call))
+        .map(call -> call + " for a step");
+  }
+
+  /** The classes that are constructed, unless it is only for static fields that no code reads. */
+  private Set<String> madeForUse() {
+    var read = Set.copyOf(staticsRead());
+    return reached.stream()
+        .map(method -> method.code().orElseThrow().elementList())
+        .flatMap(
+            code ->
+                IntStream.range(0, code.size() - 1)
+                    .filter(at -> !storesOutside(read, code.get(at + 1)))
+                    .mapToObj(code::get))
+        .flatMap(Impurity::callsOf)
+        .filter(call -> call.name.equals("<init>"))
+        .map(Call::owner)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean storesOutside(Set<String> statics, CodeElement element) {
+    return element instanceof FieldInstruction field
+        && field.opcode() == Opcode.PUTSTATIC
+        && !statics.contains(field.name().stringValue());
+  }
+
+  private boolean mayGet(String type, Call call) {
+    return withAncestors(type)
+        .anyMatch(
+            it -> it.startsWith("java/") ? mayGetFromTheJdk(it, call) : it.equals(call.owner));
+  }
+
+  /** The search for an inherited method also tries ancestors that do not have it. */
+  private static boolean mayGetFromTheJdk(String type, Call call) {
+    try {
+      return call.owner.startsWith("java/")
+          && jdkClass(call.owner).isAssignableFrom(jdkClass(type))
+          && Stream.of(jdkClass(call.owner).getMethods())
+              .anyMatch(it -> it.getName().equals(call.name));
+    } catch (ClassNotFoundException _) {
+      return false; // It cannot run either.
+    }
+  }
+
+  private static Class<?> jdkClass(String name) throws ClassNotFoundException {
+    return Class.forName(name.replace('/', '.'), false, ClassLoader.getPlatformClassLoader());
   }
 
   /**
    * A lambda in a static field counts as called once what these calls reach reads the field.
    * Outside a library, whose driver may replace a clock, it does so once any code reads it.
    */
-  private Optional<String> drawFrom(List<Call> calls) {
+  private Optional<String> drawFrom(List<Call> calls, BiPredicate<String, Call> receives) {
     var used = new HashSet<String>(program.driven() ? List.of() : staticsRead());
     while (true) {
       var part =
@@ -307,10 +396,8 @@ final class Impurity {
               this,
               calls,
               (lambda, next) ->
-                  (!program.driven() && takes(lambda, DRIVES))
-                      || (next instanceof FieldInstruction field
-                          && field.opcode() == Opcode.PUTSTATIC
-                          && !used.contains(field.name().stringValue())));
+                  (!program.driven() && takes(lambda, DRIVES)) || storesOutside(used, next),
+              receives);
       Optional<String> draw = part.follow(DRAWS);
       if (draw.isPresent() || !used.addAll(part.staticsRead())) {
         return draw;
@@ -442,7 +529,7 @@ final class Impurity {
 
   /** The static fields that it may assign, or whose contents it may fill. */
   private Stream<FieldModel> changedBy(Call initializer) {
-    var part = new Impurity(this, List.of(initializer), uncalled);
+    var part = new Impurity(this, List.of(initializer), uncalled, receives);
     // What the others do has been read, and does not depend on this one.
     seen.stream().filter(call -> call.name.equals("<clinit>")).forEach(part.seen::add);
     do {
@@ -504,14 +591,16 @@ final class Impurity {
    * may call any method of what a whole program constructs.
    */
   private boolean addImplementations() {
-    Set<String> called =
-        seen.stream().map(call -> call.name + call.descriptor).collect(Collectors.toSet());
+    Map<String, List<Call>> called =
+        seen.stream().collect(Collectors.groupingBy(call -> call.name + call.descriptor));
     for (Call made : seen.stream().filter(call -> call.name.equals("<init>")).toList()) {
       callsInto(made.owner)
           .filter(
               call ->
                   !call.name.equals("<init>")
-                      && (whole || called.contains(call.name + call.descriptor)))
+                      && (whole
+                          || called.getOrDefault(call.name + call.descriptor, List.of()).stream()
+                              .anyMatch(it -> receives.test(made.owner, it))))
           .filter(seen::add)
           .forEach(waiting::add);
     }
