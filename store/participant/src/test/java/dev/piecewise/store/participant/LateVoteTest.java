@@ -191,7 +191,7 @@ class LateVoteTest {
     var vouched = new ArrayList<Long>();
     simulation.onlooker =
         (_, message) -> {
-          if (message instanceof Vouching.Vouched it) {
+          if (message instanceof Vouching.Vouched) {
             vouched.add(simulation.sent(Vouching.Answer.class));
           }
         };

@@ -117,6 +117,10 @@ final class Clerk {
     if (founders.isEmpty() || founders.get().size() < loads.groupSize()) {
       return refusal(Reason.TOO_FEW_NODES, loads.groupSize());
     }
+    if (!founders.get().stream().allMatch(roll::isUp)) {
+      // One that this leader has yet to hear may have the table of a forgotten child.
+      return new Later();
+    }
     // A shard is split because it is busy, so the halves get different leaders.
     var members = new ArrayList<>(founders.get());
     Collections.rotate(members, -1);

@@ -180,19 +180,18 @@ public final class Host implements Machine<Object> {
       return;
     }
     switch (message) {
-      case Post.News news when isGivenUp(news.leader(), news.eras()) ->
-          outsiders.add(news.leader());
-      case Post.QueryReply reply when isGivenUp(reply.node(), reply.news().eras()) ->
+      case Post.News news when isGivenUp(news.leader(), news) -> outsiders.add(news.leader());
+      case Post.QueryReply reply when isGivenUp(reply.node(), reply.news()) ->
           outsiders.add(reply.node());
       case Post.News news -> {
         news.changes().group(Group.DIRECTORY).stream()
             .flatMap(directory -> directory.hosts().stream())
-            .filter(node -> isGivenUp(node, news.eras()))
+            .filter(node -> isGivenUp(node, news))
             .forEach(outsiders::add);
         hear(news, false, context);
       }
       case Post.Query(int node, long known, long incarnation) -> {
-        if (isGivenUp(node, Eras.NONE)) {
+        if (chart.isRecovered() && chart.isOutsider(node)) {
           outsiders.add(node);
         }
         var reply = new Post.QueryReply(context.self().node(), incarnation, hearsay(known));
@@ -307,9 +306,22 @@ public final class Host implements Machine<Object> {
     }
   }
 
-  /** Whether this is an outsider, with a history that an operator has given up for this one. */
-  private boolean isGivenUp(int node, Eras theirs) {
-    return node != Post.HEARSAY && chart.isOutsider(node) && eras.wasForcedSince(theirs);
+  /**
+   * Whether a recovery has left this node behind, with the history that the news is of. Its id may
+   * have gone to another node since.
+   */
+  private boolean isGivenUp(int node, Post.News news) {
+    if (node == Post.HEARSAY || !chart.isRecovered()) {
+      return false;
+    }
+    return chart.isRemoved(node)
+        || (eras.wasForcedSince(news.eras())
+            && chart.member(node).filter(known -> !isElsewhereIn(news.changes(), known)).isEmpty());
+  }
+
+  private static boolean isElsewhereIn(Chart other, Member known) {
+    return other.members().stream()
+        .anyMatch(it -> it.id() == known.id() && !it.addresses().equals(known.addresses()));
   }
 
   /** Returns whether its chart is now at least as recent as the news. */
@@ -465,7 +477,7 @@ public final class Host implements Machine<Object> {
   private void tellOutsiders(Context context) {
     outsiders.addAll(chart.removedAtTheirOwnAddress());
     outsiders.remove(context.self().node());
-    int named = eras.wasForcedSince(Eras.NONE) ? reportedTo : Post.HEARSAY;
+    int named = chart.isRecovered() ? reportedTo : Post.HEARSAY;
     for (int node : outsiders) {
       context.send(Post.HOST.at(node), news(Chart.NONE.epoch(), named));
     }

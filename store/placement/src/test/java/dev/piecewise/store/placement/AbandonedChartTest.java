@@ -70,15 +70,34 @@ class AbandonedChartTest {
     int joinedOnTuesday = ALL.size();
     Chart recovered = recoverOnMonday();
 
-    Chart tuesday = split(200);
-    host.receive(
-        new Post.News(
-            tuesday.fingerprint(), tuesday, joinedOnTuesday, Optional.of(INCARNATION), TUESDAY),
-        context);
+    hearFromTuesday(joinedOnTuesday, split(200));
 
     assertThat(host.status().chart()).isEqualTo(recovered);
     assertThat(recovered.isOutsider(joinedOnTuesday)).isTrue();
     assertThat(MONDAY.isOutsider(joinedOnTuesday)).as("it may just have joined").isFalse();
+  }
+
+  /** The survivors had a quorum, so that no log was forced. */
+  @Test
+  void norIsANodeThatItDeclaredLost() {
+    var lost = new Member(1, Chart.EPOCHS_SKIPPED, member(1).addresses(), Member.Role.REMOVED);
+    Chart recovered = recoverOnMonday(lost, WEDNESDAY);
+
+    hearFromTuesday(1, split(200));
+
+    assertThat(host.status().chart()).isEqualTo(recovered);
+  }
+
+  @Test
+  void norOneWhoseIdHasGoneToAnother() {
+    var addresses = new Member.Addresses("new client", "new peer");
+    var replacement = new Member(3, Chart.EPOCHS_SKIPPED, addresses, Member.Role.HOLDER);
+    Chart recovered = recoverOnMonday(replacement, RECOVERED);
+    var joined = new Member(3, 5, member(3).addresses(), Member.Role.HOLDER);
+
+    hearFromTuesday(3, split(200).with(new Chart(5, List.of(joined), List.of())));
+
+    assertThat(host.status().chart()).isEqualTo(recovered);
   }
 
   @Test
@@ -102,12 +121,20 @@ class AbandonedChartTest {
     assertThat(eras.wasForcedSince(TUESDAY)).isTrue();
   }
 
+  private void hearFromTuesday(int leader, Chart chart) {
+    host.receive(
+        new Post.News(chart.fingerprint(), chart, leader, Optional.of(INCARNATION), TUESDAY),
+        context);
+  }
+
   private Chart recoverOnMonday() {
-    Member first = member(0);
-    long epoch = Chart.EPOCHS_SKIPPED;
-    var stamped = new Member(0, epoch, first.addresses(), first.role());
-    Chart chart = MONDAY.with(new Chart(epoch, List.of(stamped), List.of()));
-    var news = new Post.News(chart.fingerprint(), chart, 0, Optional.of(INCARNATION), RECOVERED);
+    var stamped = new Member(0, Chart.EPOCHS_SKIPPED, member(0).addresses(), Member.Role.HOLDER);
+    return recoverOnMonday(stamped, RECOVERED);
+  }
+
+  private Chart recoverOnMonday(Member changed, Eras eras) {
+    Chart chart = MONDAY.with(new Chart(changed.epoch(), List.of(changed), List.of()));
+    var news = new Post.News(chart.fingerprint(), chart, 0, Optional.of(INCARNATION), eras);
     for (int life = 0; life < 2; life++) {
       start();
       host.receive(news, context);
@@ -178,7 +205,10 @@ class AbandonedChartTest {
                 lastSent.put(arguments[0], arguments[1]);
                 yield arguments[0].equals(child) && toldToChild.add(arguments[1]);
               }
-              case "setTimer" -> tick = arguments[0];
+              case "setTimer" -> {
+                tick = arguments[0];
+                yield null;
+              }
               case "mark" -> null;
               default -> throw new UnsupportedOperationException(call.getName());
             });

@@ -70,6 +70,18 @@ class ForemanTest {
     assertThat(directory.chart().group(0).orElseThrow().task()).isEmpty();
   }
 
+  @Test
+  void norASplitOnOneThatMayHaveAStrayTable() {
+    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
+    directory.dead.add(3);
+    directory.elect();
+    directory.pass(1);
+
+    directory.ask(new Change.Split(0, Optional.of(100)));
+
+    assertThat(directory.chart().group(1)).isEmpty();
+  }
+
   /** A topology that has gone back may show only the founding of a child that has the slots. */
   @Test
   void aChildThatIsBeingFoundedIsDroppedOnlyOnItsParentsWord() {

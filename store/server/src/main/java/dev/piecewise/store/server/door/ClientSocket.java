@@ -67,7 +67,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /**
    * go-redis sends a whole pipeline again if its first reply is this word and a space, though the
-   * writes behind that one have run.
+   * writes behind that one have run. They may not have been parsed yet, so a client that has given
+   * that name never gets the space.
    */
   private static final Reply BARE_REFUSAL = new Reply.Problem("TRYAGAIN");
 
@@ -407,7 +408,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void answer(Reply reply, ByteBuf out) {
     limit.replied();
     int refusals = backlog.answered(reply);
-    boolean endangersWrites = backlog.hasPlainWrites() && reply.equals(Problems.TRY_AGAIN);
+    boolean endangersWrites =
+        reply.equals(Problems.TRY_AGAIN) && (backlog.hasPlainWrites() || session.isGoRedis());
     writer.write(endangersWrites ? BARE_REFUSAL : reply, out);
     for (int left = refusals; left > 0; left--) {
       out.writeBytes(REFUSAL);

@@ -36,6 +36,10 @@ final class Session implements ReplyWriter.Dialogue {
     this.clients = clients;
   }
 
+  boolean isGoRedis() {
+    return label(Label.LIBRARY_NAME).startsWith("go-redis");
+  }
+
   boolean isOperator() {
     return user == User.OPERATOR;
   }

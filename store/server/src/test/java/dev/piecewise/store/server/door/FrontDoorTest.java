@@ -146,6 +146,12 @@ class FrontDoorTest {
   }
 
   @Test
+  void norDoesOneBeforeTheRestOfItsPipelineHasArrived() throws IOException {
+    assertThat(client.send("CLIENT SETINFO LIB-NAME go-redis(,go1)\r\nINCR away\r\n").lines(2))
+        .containsExactly("+OK", "-TRYAGAIN");
+  }
+
+  @Test
   void aRefusedCommandDoesNotFailItsNeighboursInOneSlot() throws IOException {
     assertThat(doorstep.connectWith("INCR {away}a\r\nINCR away\r\nINCR {away}a\r\n").lines(3))
         .map(line -> line.split(" ", -1)[0])
