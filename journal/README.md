@@ -145,6 +145,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
 | B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
+| B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed as far as is possible |
+| B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Partly fixed |

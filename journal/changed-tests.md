@@ -581,3 +581,5 @@ An independent review found that it shows the same symptom, and passes without t
 A file that is gone now has no places to flip, as an empty one always had. Every other file gets the same flips, and the least number of reports is the same.
 An independent review found the cause right and the test as strict, but the race only narrowed. If the purge is held up for over a hundred flips, it can still take a file from under `copyOf`.
 To close that, the test would wait after its second start until only one write-ahead log and one manifest are left.
+
+For [B201](bug-201-judges-and-retention.md), the run that `DossierTest` saves has a retention time, which is a new field. Its earlier histories all end within that time, and no assertion has changed.

@@ -43,6 +43,11 @@ public record Exchange(
     return reply == null || says("INDOUBT");
   }
 
+  /** The same, had the connection ended first. */
+  public Exchange unanswered() {
+    return new Exchange(connection, node, sentNanos, NEVER, command, null);
+  }
+
   @Override
   public String toString() {
     String request = "node %d #%d %s".formatted(node, connection, String.join(" ", command));

@@ -65,12 +65,21 @@ final class Audit {
   /**
    * Sends again each transfer whose outcome nobody heard. Asking for its status would not do: a
    * copy might still be on its way. One that was answered is never sent again, since that would
-   * repair the very loss that the audit is looking for.
+   * repair the very loss that the audit is looking for. Nor is one that has a journal entry: it has
+   * committed, and would do so again if its id has been forgotten since.
    */
   private long settle() throws IOException, InterruptedException {
     BitSet unanswered = outcomes.unanswered();
-    sweep.visit(
+    sweep.read(
         unanswered,
+        number -> Transfer.journalKey(script.id(number)),
+        (number, entry) -> {
+          if (!(entry instanceof Reply.Nil)) {
+            outcomes.record(number, Outcomes.COMMITTED);
+          }
+        });
+    sweep.visit(
+        outcomes.unanswered(),
         script::id,
         (numbers, courier) -> {
           for (int number : numbers) {

@@ -25,7 +25,7 @@ final class Lane implements Pipeline.Listener<Try> {
   private static final long BACK_OFF_NANOS = 5_000_000;
 
   /** A request that has waited this long is given up, and counts as infinitely slow. */
-  private static final long PATIENCE_NANOS = 15_000_000_000L;
+  private static final long PATIENCE_NANOS = Ledger.PATIENCE.toNanos();
 
   /** The same for clients that take a refusal for an answer. */
   private static final long BRIEF_PATIENCE_NANOS = 1_000_000_000;

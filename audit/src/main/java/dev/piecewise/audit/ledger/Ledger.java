@@ -3,6 +3,7 @@ package dev.piecewise.audit.ledger;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,6 +20,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Ledger {
   /** The benchmark's skew. */
   public static final double ZIPF = 0.99;
+
+  /** For how long a load sends a transfer again. */
+  static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private static final int SAMPLE = 10_000;
 
@@ -44,6 +48,15 @@ public final class Ledger {
     this.gifts = new Gifts(script, findings);
     this.arrivals = new SplittableRandom(~seed);
     this.opening = new long[accounts];
+  }
+
+  /** Throws {@link IllegalArgumentException} if a right store could pay a resend twice. */
+  public static void requireEnough(Duration retention) {
+    if (retention.compareTo(PATIENCE) < 0) {
+      throw new IllegalArgumentException(
+          "the ledger resends for %d s, but this cluster's retention time is %d s"
+              .formatted(PATIENCE.toSeconds(), retention.toSeconds()));
+    }
   }
 
   /** Stores every opening balance, in place of whatever the account held. */

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * What clients were told about each transfer, in three bits. Shared by every lane and every load.
  */
 final class Outcomes {
-  private static final Reply COMMITTED = new Reply.Status("COMMITTED");
+  static final Reply COMMITTED = new Reply.Status("COMMITTED");
 
   /** Only the debit, which is op 0, has a floor to fail. */
   private static final Reply DECLINED = new Reply.Status("DECLINED 0");

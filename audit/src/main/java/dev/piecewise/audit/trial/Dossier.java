@@ -45,7 +45,7 @@ public record Dossier(Path path) {
             .toList();
 
     long startNanos = System.nanoTime();
-    var judge = new Judge(history(), run.seconds());
+    var judge = new Judge(history(), run.seconds(), run.retentionSeconds());
     Report.History history = judge.summary((System.nanoTime() - startNanos) / 1e9);
     List<Report.Finding> violations =
         Stream.concat(judge.violations().stream(), run.breaches().stream())

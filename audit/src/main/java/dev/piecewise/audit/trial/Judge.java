@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Checks a saved history, several rounds at a time, and counts what is in it. */
 final class Judge {
@@ -49,6 +50,7 @@ final class Judge {
           10);
 
   private final long loadEndNanos;
+  private final Integer retentionSeconds;
   private final Timeline timeline = new Timeline();
   private final List<Violation> violations = new ArrayList<>();
   private final SortedMap<String, Long> replies = new TreeMap<>();
@@ -57,9 +59,12 @@ final class Judge {
   private long refused;
   private long inDoubt;
   private long readBack;
+  private volatile boolean outlasted;
 
-  /** What was sent after {@code loadSeconds} is the reading back. */
-  Judge(Path history, double loadSeconds) throws IOException, InterruptedException {
+  /** What was sent after {@code loadSeconds} is the reading back. The retention may be null. */
+  Judge(Path history, double loadSeconds, Integer retentionSeconds)
+      throws IOException, InterruptedException {
+    this.retentionSeconds = retentionSeconds;
     loadEndNanos = (long) (loadSeconds * 1e9);
     Runtime runtime = Runtime.getRuntime();
     long room =
@@ -83,7 +88,26 @@ final class Judge {
   private List<Violation> check(Path round) throws IOException {
     List<Exchange> history = HistoryFile.read(round);
     count(history);
-    return HistoryChecker.check(history);
+    List<Violation> found = HistoryChecker.check(history);
+    if (found.isEmpty() || retentionSeconds == null) {
+      return found;
+    }
+    // The store may forget ids after that time, so only what came before can be held against it.
+    long beganNanos = history.stream().mapToLong(Exchange::sentNanos).min().orElseThrow();
+    List<Exchange> timely = asOf(beganNanos + TimeUnit.SECONDS.toNanos(retentionSeconds), history);
+    if (timely.equals(history)) {
+      return found;
+    }
+    outlasted = true;
+    return HistoryChecker.check(timely);
+  }
+
+  /** The history as it would be if every connection had ended at that time. */
+  private static List<Exchange> asOf(long endNanos, List<Exchange> history) {
+    return history.stream()
+        .filter(each -> each.sentNanos() <= endNanos)
+        .map(each -> each.answeredNanos() <= endNanos ? each : each.unanswered())
+        .toList();
   }
 
   private synchronized void count(List<Exchange> history) {
@@ -131,11 +155,19 @@ final class Judge {
 
   /** What the history has too little of. */
   List<String> gaps() {
-    return ENOUGH.keySet().stream()
-        .filter(what -> replies.getOrDefault(what, 0L) < ENOUGH.get(what))
-        .map(what -> "there are fewer than %d of %s".formatted(ENOUGH.get(what), what))
-        .sorted()
-        .toList();
+    List<String> scarce =
+        ENOUGH.keySet().stream()
+            .filter(what -> replies.getOrDefault(what, 0L) < ENOUGH.get(what))
+            .map(what -> "there are fewer than %d of %s".formatted(ENOUGH.get(what), what))
+            .sorted()
+            .toList();
+    var gaps = new ArrayList<>(scarce);
+    if (outlasted) {
+      gaps.add(
+          "the run outlasted the retention time of %d s, and what came later cannot be judged"
+              .formatted(retentionSeconds));
+    }
+    return gaps;
   }
 
   Report.History summary(double seconds) {

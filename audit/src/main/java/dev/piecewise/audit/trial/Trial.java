@@ -3,6 +3,7 @@ package dev.piecewise.audit.trial;
 import static dev.piecewise.audit.history.Violation.Kind.UNAVAILABLE;
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_LEDGER;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.audit.faults.Event;
 import dev.piecewise.audit.faults.Fault;
 import dev.piecewise.audit.faults.Nemesis;
@@ -14,12 +15,14 @@ import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
 import dev.piecewise.audit.wire.Cluster;
 import dev.piecewise.audit.wire.Courier;
+import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +58,7 @@ public final class Trial {
   private final List<Violation> breaches = new ArrayList<>();
   private Stopwatch clock;
   private double loadSeconds;
+  private int retentionSeconds;
 
   /** The folder is the cluster's, if it is on this machine. */
   public Trial(
@@ -76,6 +80,8 @@ public final class Trial {
     var nodes = new Nodes(first);
     var cluster =
         new Cluster(List.copyOf(nodes.clients().values()), slot -> first.ownerOf(slot).id());
+    retentionSeconds = retentionSecondsOf(cluster);
+    Ledger.requireEnough(Duration.ofSeconds(retentionSeconds));
     var ledger = new Ledger(cluster, plan.accounts(), Ledger.ZIPF, plan.seed());
     ledger.openAccounts();
     int hottestSlot = Cluster.slotOf(ledger.hottestKey());
@@ -116,6 +122,16 @@ public final class Trial {
         breaches.add(new Violation(UNAVAILABLE, "with no fault in force: " + failure));
       }
       save(nemesis, verdict);
+    }
+  }
+
+  private int retentionSecondsOf(Cluster cluster) throws IOException {
+    try (var courier = new Courier(cluster.nodes(), 0, operator.recovery())) {
+      Reply reply = courier.call(List.of("PIECEWISE", "CONFIG"));
+      if (!(reply instanceof Reply.Bulk(String config))) {
+        throw new IOException("PIECEWISE CONFIG was answered " + reply);
+      }
+      return Json.read(config, JsonNode.class).at("/founding/retention_seconds").asInt();
     }
   }
 
@@ -213,6 +229,7 @@ public final class Trial {
             plan.seed(),
             clock.originUnixMillis(),
             loadSeconds,
+            retentionSeconds,
             faults,
             nemesis.changes(),
             unavailable,

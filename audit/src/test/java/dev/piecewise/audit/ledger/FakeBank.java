@@ -60,6 +60,11 @@ final class FakeBank implements AutoCloseable {
         slot -> slot % 4);
   }
 
+  /** As when the retention time has passed. */
+  synchronized void forgetIds() {
+    outcomes.clear();
+  }
+
   private void accept(ServerSocket node, boolean second) {
     try {
       while (true) {

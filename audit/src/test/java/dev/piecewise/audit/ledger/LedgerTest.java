@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.audit.ledger.FakeBank.Defect;
+import dev.piecewise.audit.wire.Courier;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +74,32 @@ class LedgerTest {
     assertThat(run.verdict.examples()).isEmpty();
     assertThat(run.figures.unanswered()).isZero();
     assertThat(run.figures.resends()).isPositive();
+  }
+
+  @Test
+  void aTransferThatNobodyHeardOfIsNotPaidAgainOnceItsIdIsForgotten() throws Exception {
+    try (var bank = new FakeBank(Defect.NONE);
+        var courier = new Courier(bank.cluster().nodes(), 0, Duration.ofMinutes(1))) {
+      var script = new Script(bank.cluster(), 100, Skew.steady(0), 1);
+      var findings = new Findings();
+      var outcomes = new Outcomes(script, findings);
+      long[] opening = new long[script.accounts()];
+      for (int account = 0; account < opening.length; account++) {
+        opening[account] = 1_000;
+        courier.call(List.of("TXN", "open" + account, "SET", Script.key(account), "1000"));
+      }
+      courier.call(script.transfer(outcomes.nextNumber()).command());
+      // This one never arrives.
+      outcomes.nextNumber();
+      bank.forgetIds();
+
+      var sweep = new Sweep(bank.cluster());
+      Verdict verdict =
+          new Audit(sweep, script, outcomes, new Gifts(script, findings), findings).run(opening);
+
+      assertThat(verdict.examples()).isEmpty();
+      assertThat(verdict.committed()).isEqualTo(2);
+    }
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A saved run is judged from its files alone. */
 class DossierTest {
   private static final long BEGAN_UNIX_SECONDS = 1_000;
+  private static final int RETENTION_SECONDS = 20;
   private static final String WRITE = "[1,0,10,[\"APPEND\",\"x\",\"a,\"],20,2]\n";
 
   @TempDir Path dir;
@@ -69,6 +70,35 @@ class DossierTest {
     assertThatIllegalArgumentException().isThrownBy(() -> dossier.judge(List.of()));
   }
 
+  @Test
+  void anIdMayBeForgottenOnlyAfterTheRetentionTime() throws Exception {
+    saveRound(0, forgottenAfter(RETENTION_SECONDS - 1));
+    assertThat(saved(List.of()).judge(List.of()).verdict()).isEqualTo("fail");
+
+    saveRound(0, forgottenAfter(RETENTION_SECONDS + 1));
+    Report report = saved(List.of()).judge(List.of());
+    assertThat(report.verdict()).isEqualTo("inconclusive");
+    assertThat(report.gaps()).anyMatch(gap -> gap.contains("retention time of 20 s"));
+  }
+
+  @Test
+  void aViolationWithinTheRetentionTimeFailsALongerRun() throws Exception {
+    saveRound(
+        0, WRITE + "[2,1,30,[\"GET\",\"x\"],40,null]\n" + forgottenAfter(RETENTION_SECONDS + 1));
+    assertThat(saved(List.of()).judge(List.of()).violations())
+        .extracting(Report.Finding::kind)
+        .containsExactly("CYCLE");
+  }
+
+  private static String forgottenAfter(int seconds) {
+    long nanos = seconds * 1_000_000_000L;
+    return """
+    [3,0,50,["TXN","t","SET","y","b,"],60,"+COMMITTED"]
+    [3,0,%s,["TXN.STATUS","t"],%s,"+UNKNOWN"]
+    """
+        .formatted(nanos, nanos + 10);
+  }
+
   private Path saveRound(int number, String lines) throws IOException {
     Path file = Files.createDirectories(dir.resolve("history")).resolve(number + ".jsonl.gz");
     try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
@@ -84,6 +114,7 @@ class DossierTest {
             1,
             BEGAN_UNIX_SECONDS * 1_000,
             10,
+            RETENTION_SECONDS,
             List.of(),
             List.of(),
             Map.of(),

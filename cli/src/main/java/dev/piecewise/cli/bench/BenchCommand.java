@@ -220,7 +220,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
     Skew skew = Exit.onBadInput(() -> Twist.skew(twists, zipf, rate));
     Ledger ledger =
-        Exit.onBadInput(() -> new Ledger(survey.forClients(), accounts, skew, chosenSeed));
+        Exit.onBadInput(
+            () -> {
+              Ledger.requireEnough(survey.atlas().config().retention());
+              return new Ledger(survey.forClients(), accounts, skew, chosenSeed);
+            });
     if (reuse) {
       progress("Reading %,d accounts...".formatted(accounts));
       ledger.adoptAccounts();

@@ -127,6 +127,48 @@ class BootstrapTest {
     }
   }
 
+  /** Node 1 joins when only the founder is there, so its description lists just the two. */
+  @Test
+  void aSecondFoundingNeitherReplacesAGrownClusterNorStopsItsMembers() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();
+    var founder = new ClusterConfig("books", 1, members.subList(0, 1), null);
+    var grown =
+        founder.withNodes(
+            List.of(members.get(0), members.get(1).asJoined(), members.get(2).asJoined()));
+    try (var nodes = new SeparateNodes(dir, founder)) {
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitAllUp();
+      nodes.call(0, "SET", "key", "real");
+      nodes.describe(grown);
+      for (int node : List.of(1, 2)) {
+        nodes.join(node, 0);
+        nodes.awaitLog(node, "serves clients");
+      }
+      nodes.awaitAllUp();
+      Path roster = nodes.data(1).resolve("members.json");
+      nodes.await("node 1 has noted node 2", () -> Files.exists(roster) && Folders.readConfig(roster).ids().equals(ALL));
+
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      nodes.describe(founder);
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitRefusal(0, "dial this node as members of a cluster");
+
+      // With nobody there to object, the founding succeeds.
+      nodes.killAll();
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      nodes.describe(grown);
+      for (int node : List.of(1, 2)) {
+        nodes.join(node, 0);
+        nodes.awaitLog(node, "serves clients");
+      }
+    }
+  }
+
   @Test
   void theRetentionTimeIsThatOfTheFounding() throws Exception {
     String fixed = "retention time was fixed at 600 s";
@@ -157,6 +199,14 @@ class BootstrapTest {
   private static void assertRetainsFor600Seconds(SeparateNodes nodes) throws IOException {
     assertThat(nodes.call(0, "TXN", "t", "UNTIL", "99999999999999", "DEL", "key").toString())
         .contains("retention time of 600000 ms");
+  }
+
+  @Test
+  void benchRefusesARetentionTimeThatItsResendsCouldOutlast() {
+    try (var cluster = TestCluster.start(dir, 1, 2, "--retention=10")) {
+      String reason = "retention time is 10 s";
+      cluster.run("bench", "--accounts=100", "--warm-up=1s", "--time=1s").isRefused(reason);
+    }
   }
 
   @Test

@@ -11,7 +11,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +74,7 @@ public final class Inquiry {
     private final Secret secret;
     private final Answer answer;
     private final AtomicBoolean complained = new AtomicBoolean();
+    private final Map<Integer, String> callers = new ConcurrentHashMap<>();
     private final Thread acceptor;
 
     public Responder(Secret secret, InetSocketAddress address, Answer answer) throws IOException {
@@ -79,6 +82,11 @@ public final class Inquiry {
       this.answer = answer;
       listener = Transport.listenOn(address);
       acceptor = Thread.ofVirtual().start(this::accept);
+    }
+
+    /** The running nodes that have dialled this one as their peer, each with its cluster. */
+    public Map<Integer, String> callers() {
+      return Map.copyOf(callers);
     }
 
     /** Like a {@link Crowd}, it makes room for a newcomer by hanging up on the oldest. */
@@ -101,8 +109,13 @@ public final class Inquiry {
     private void respond(Socket socket) {
       try (socket) {
         complete(Handshake.listening(secret, answer.node(), Endpoints.ofAccepted(socket)), socket);
-        if (read(socket, Hello.MAX_BYTES).readByte() == Frames.INQUIRY) {
+        ByteBuf frame = read(socket, Hello.MAX_BYTES);
+        byte kind = frame.getByte(frame.readerIndex());
+        if (kind == Frames.INQUIRY) {
           write(socket, answer.toFrame());
+        } else if (kind == Frames.HELLO) {
+          Hello hello = Hello.read(frame);
+          callers.put(hello.from(), hello.cluster());
         }
       } catch (CorruptedFrameException refusal) {
         if (!complained.getAndSet(true)) {

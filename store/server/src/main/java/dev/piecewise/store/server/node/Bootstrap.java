@@ -13,6 +13,7 @@ import dev.piecewise.runtime.net.Inquiry;
 import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.server.node.Affiliation.Bound;
+import dev.piecewise.store.server.node.Affiliation.Prepared;
 import dev.piecewise.store.server.node.Affiliation.Unbound;
 import dev.piecewise.store.server.node.BootstrapRules.Accept;
 import dev.piecewise.store.server.node.BootstrapRules.Decision;
@@ -46,11 +47,13 @@ public final class Bootstrap {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
+  /** A running cluster dials each of its silent nodes about once a second. */
+  private static final Duration TIME_TO_BE_DIALLED = Duration.ofSeconds(3);
+
   private final ClusterConfig config;
   private final int id;
   private final Path folder;
   private final Secret secret;
-  private final BootstrapRules rules;
   private Duration pause = FIRST_PAUSE;
   private volatile Optional<Bound> unconfirmed = Optional.empty();
 
@@ -59,7 +62,6 @@ public final class Bootstrap {
     this.config = config;
     this.id = id;
     this.folder = folder.toAbsolutePath().normalize();
-    rules = new BootstrapRules(id, config.ids(), config.founders());
   }
 
   /**
@@ -131,18 +133,31 @@ public final class Bootstrap {
     }
   }
 
+  /** Half of the described nodes may by now be a minority, or have been removed. */
   private void confirm(Bound own) throws InterruptedException {
-    unconfirmed = poll(own) instanceof Accept ? Optional.empty() : Optional.of(own);
+    Decision decision = poll(own, config);
+    if (decision instanceof Refuse
+        && new Roster(folder).update(config).orElse(null) instanceof ClusterConfig present) {
+      decision = poll(own, present);
+    }
+    unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
   }
 
   private Optional<ClusterConfig> awaitFounding(Affiliation own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
     requireClientPort();
-    try (var _ = respondAs(own)) {
+    boolean drawsTheId = own instanceof Prepared && id == config.founders().getFirst();
+    try (var responder = respondAs(own)) {
+      if (drawsTheId) {
+        Thread.sleep(TIME_TO_BE_DIALLED);
+      }
       String logged = "";
       while (!cancelled.getAsBoolean()) {
-        Decision decision = poll(own);
+        Decision decision = unlessRefused(poll(own, config));
         if (decision instanceof Accept(Bound bound)) {
+          if (drawsTheId) {
+            requireUnclaimed(bound, responder.callers());
+          }
           ClusterConfig founded = foundedAs(bound);
           bind(own, bound);
           log.info("This node now belongs to {}.", founded.identity());
@@ -158,6 +173,27 @@ public final class Bootstrap {
         backOff();
       }
       return Optional.empty();
+    }
+  }
+
+  /** The nodes that joined a cluster after its description was made cannot be asked, but dial. */
+  private void requireUnclaimed(Bound own, Map<Integer, String> callers) {
+    List<Integer> claimants =
+        callers.keySet().stream()
+            .filter(node -> node >= config.nodes().size())
+            .filter(
+                node ->
+                    Affiliation.parse(config, callers.get(node), "").orElse(null)
+                            instanceof Bound other
+                        && !other.founding().equals(own.founding()))
+            .sorted()
+            .toList();
+    if (!claimants.isEmpty()) {
+      throw new StartRefused(
+          ("%s was prepared by --found, but nodes %s dial this node as members of a cluster that"
+                  + " was founded without it. To make this node a member of that cluster, start it"
+                  + " on an empty folder with --join. To found a new one, stop them first.")
+              .formatted(folder, claimants));
     }
   }
 
@@ -182,7 +218,8 @@ public final class Bootstrap {
   }
 
   /** Asks all other nodes at once, and returns as soon as their answers settle the matter. */
-  private Decision poll(Affiliation own) throws InterruptedException {
+  private Decision poll(Affiliation own, ClusterConfig cluster) throws InterruptedException {
+    var rules = new BootstrapRules(id, cluster.ids(), cluster.founders());
     InetSocketAddress home = config.node(id).peer().resolve();
     Map<Integer, Affiliation> answers = new ConcurrentHashMap<>(Map.of(id, own));
     BlockingQueue<Integer> finished = new LinkedBlockingQueue<>();
@@ -191,7 +228,7 @@ public final class Bootstrap {
       Thread.startVirtualThread(
           () -> {
             try {
-              Inquiry.ask(secret, home, node, config.node(node).peer().resolve())
+              Inquiry.ask(secret, home, node, cluster.node(node).peer().resolve())
                   .filter(answer -> answer.node() == node)
                   .flatMap(answer -> Affiliation.parse(config, answer.cluster(), answer.details()))
                   .ifPresent(affiliation -> answers.put(node, affiliation));
@@ -205,6 +242,10 @@ public final class Bootstrap {
       finished.take();
       decision = rules.decide(Map.copyOf(answers));
     }
+    return decision;
+  }
+
+  private Decision unlessRefused(Decision decision) {
     if (decision instanceof Refuse(String reason)) {
       throw new StartRefused(folder + " " + reason + ".");
     }

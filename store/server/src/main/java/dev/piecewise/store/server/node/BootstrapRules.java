@@ -57,7 +57,8 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
     if (boundAmong(answers).isEmpty()) {
       return new Undecided(
           "its folder has no cluster's data, and no node that answers belongs to a founded"
-              + " cluster");
+              + " cluster. If the cluster has nodes that this description lacks, start this node"
+              + " once with --join and the address of one");
     }
     Bound first = boundAmong(answers).getFirst();
     return new Undecided(

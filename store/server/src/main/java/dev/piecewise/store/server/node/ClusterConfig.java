@@ -244,7 +244,7 @@ public record ClusterConfig(
     return new ClusterConfig(name, shards, nodes, tuning, decided);
   }
 
-  Duration retention() {
+  public Duration retention() {
     return Duration.ofSeconds(
         founding == null ? Founding.retentionSecondsOf(tuning) : founding.retentionSeconds());
   }

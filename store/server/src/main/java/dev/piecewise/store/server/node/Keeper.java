@@ -109,6 +109,7 @@ public final class Keeper {
         remains.announce();
         announced = true;
       }
+      node.noteMembers();
     } catch (IOException _) {
       // The node will meet the same trouble, and the next look tries again.
     }

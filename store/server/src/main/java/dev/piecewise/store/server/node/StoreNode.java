@@ -55,6 +55,7 @@ public final class StoreNode implements AutoCloseable {
   private final Node node;
   private Admin admin;
   private FrontDoor door;
+  private List<Integer> notedMembers;
 
   private StoreNode(
       ClusterConfig config,
@@ -65,6 +66,7 @@ public final class StoreNode implements AutoCloseable {
       UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
+    this.notedMembers = config.ids();
     this.wiring = new Wiring(config, id);
     NodeSettings settings = more.apply(settings(id));
     this.node =
@@ -252,6 +254,21 @@ public final class StoreNode implements AutoCloseable {
   void noteGrowth() throws IOException {
     if (!node.isReplicated() && sharesEveryGroup()) {
       node.noteReplicated();
+    }
+  }
+
+  /** Keeps the {@link Roster} up to date. */
+  void noteMembers() throws IOException {
+    Optional<ClusterConfig> known =
+        node.inspect(Post.HOST.at(node.id()), Host.class, host -> host.status().chart())
+            .thenApply(chart -> Optional.of(chart).filter(it -> !it.equals(Chart.NONE)))
+            .thenApply(chart -> chart.map(config::updatedBy))
+            .orTimeout(1, TimeUnit.SECONDS)
+            .exceptionally(_ -> Optional.empty())
+            .join();
+    if (known.isPresent() && !known.get().ids().equals(notedMembers)) {
+      new Roster(folder).write(known.get());
+      notedMembers = known.get().ids();
     }
   }
 
