@@ -148,7 +148,9 @@ class BootstrapTest {
       }
       nodes.awaitAllUp();
       Path roster = nodes.data(1).resolve("members.json");
-      nodes.await("node 1 has noted node 2", () -> Files.exists(roster) && Folders.readConfig(roster).ids().equals(ALL));
+      nodes.await(
+          "node 1 has noted node 2",
+          () -> Files.exists(roster) && Folders.readConfig(roster).ids().equals(ALL));
 
       nodes.kill(0);
       Folders.erase(nodes.data(0));
