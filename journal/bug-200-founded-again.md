@@ -17,7 +17,8 @@ once a new cluster was founded on their machines.
 
 **Test.** `BootstrapTest.aSecondFoundingNeitherReplacesAGrownClusterNorStopsItsMembers` fails without either of the first two changes.
 
-**Cost.** The first start of a cluster that is founded with `node --found` takes 3 s longer. A data folder may hold one more small file. It is written about a second after a change of members, so a node that dies
+**Cost.** The first start of a cluster that is founded with `node --found` takes 3 s longer. A running cluster also dials its removed nodes, so a new cluster on the machines of its removed founders needs another name or secret.
+A data folder may hold one more small file. It is written about a second after a change of members, so a node that dies
 within that second judges by the members that it knew before.
 
 **What is left.** If every node that joined later is down, cut off or silent for those 3 s, the founders see just what they saw at the first founding: prepared folders, the same description, and no caller.

@@ -192,7 +192,8 @@ public final class Bootstrap {
       throw new StartRefused(
           ("%s was prepared by --found, but nodes %s dial this node as members of a cluster that"
                   + " was founded without it. To make this node a member of that cluster, start it"
-                  + " on an empty folder with --join. To found a new one, stop them first.")
+                  + " on an empty folder with --join. To found a new one, stop them first, or"
+                  + " give it another name.")
               .formatted(folder, claimants));
     }
   }
