@@ -136,9 +136,11 @@ public final class Bootstrap {
   /** Half of the described nodes may by now be a minority, or have been removed. */
   private void confirm(Bound own) throws InterruptedException {
     Decision decision = poll(own, config);
-    if (decision instanceof Refuse
-        && new Roster(folder).update(config).orElse(null) instanceof ClusterConfig present) {
-      decision = poll(own, present);
+    if (decision instanceof Refuse) {
+      Optional<ClusterConfig> present = new Roster(folder).update(config);
+      if (present.isPresent()) {
+        decision = poll(own, present.get());
+      }
     }
     unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
   }
