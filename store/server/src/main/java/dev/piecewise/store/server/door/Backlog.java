@@ -24,6 +24,8 @@ final class Backlog {
   /** More than MULTI and WATCH ever keep. */
   private static final long MAX_KEPT_BYTES = 2L * Limits.TRANSACTION_BYTES;
 
+  private static final int WIDE_READ_KEYS = 32;
+
   private static final class Entry {
     final Parsed request;
     final long bytes;
@@ -40,12 +42,16 @@ final class Backlog {
   private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
   private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
   private long bytes;
+  private int wideReads;
 
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
 
   /** A key that is watched again is kept only once. */
   private final Set<Bytes> watched = new HashSet<>();
+
+  /** How many of the requests may write, and would do so again if they were sent again. */
+  private int plainWrites;
 
   /** The refusals that wait for earlier replies. */
   private int refusals;
@@ -75,6 +81,8 @@ final class Backlog {
   void add(Parsed request, long weight) {
     withSocket.add(new Entry(request, weight));
     bytes += weight;
+    plainWrites += isPlainWrite(request) ? 1 : 0;
+    wideReads += isWideRead(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
     }
@@ -102,6 +110,8 @@ final class Backlog {
   int answered(Reply reply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
+    plainWrites -= isPlainWrite(entry.request) ? 1 : 0;
+    wideReads -= isWideRead(entry.request) ? 1 : 0;
     refusals -= entry.refusalsAfter;
     if (reply.equals(Reply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
@@ -118,6 +128,18 @@ final class Backlog {
     return entry.refusalsAfter;
   }
 
+  boolean hasPlainWrites() {
+    return plainWrites > 0;
+  }
+
+  private static boolean isPlainWrite(Parsed request) {
+    return switch (request) {
+      case Call.Data data -> !data.isRead();
+      case Call.SetAllIfAbsent _, Call.Keyspace _ -> true;
+      default -> false;
+    };
+  }
+
   private static boolean releases(Call.Control control, Reply reply) {
     return control != Call.Control.MULTI && !isRefusal(reply);
   }
@@ -125,6 +147,16 @@ final class Backlog {
   /** After such a reply the connection keeps just what it kept before. */
   private static boolean isRefusal(Reply reply) {
     return reply instanceof Reply.Problem(String text) && text.startsWith("ERR");
+  }
+
+  private static boolean isWideRead(Parsed request) {
+    return request instanceof Call.Data data
+        && data.ops().size() >= WIDE_READ_KEYS
+        && data.isRead();
+  }
+
+  boolean hasWideRead() {
+    return wideReads > 0;
   }
 
   boolean isEmpty() {

@@ -69,7 +69,9 @@ class FrontDoorTest {
   void aKeyThatIsWatchedAgainIsCountedOnce() throws Exception {
     client.send(("WATCH " + "k".repeat(1_000) + "\r\n").repeat(2_000)).lines(2_000);
 
-    assertThat(doorstep.connect().info("mem_clients_normal")).isLessThan(MEBIBYTE);
+    // A socket reports what it holds just after it has written its replies.
+    var observer = doorstep.connect();
+    await(() -> observer.info("mem_clients_normal") < MEBIBYTE);
   }
 
   @Test
@@ -134,6 +136,13 @@ class FrontDoorTest {
     assertThat(client.send("INCR a\r\nINCR away\r\nINCR a\r\n").lines(3))
         .map(line -> line.split(" ", -1)[0])
         .containsExactly(":1", "-TRYAGAIN", ":2");
+  }
+
+  @Test
+  void aRefusalWithAWriteBehindItDoesNotMakeGoRedisRepeatThePipeline() throws IOException {
+    assertThat(client.send("INCR away\r\nINCR a\r\nINCR away\r\nGET b\r\n").lines(4))
+        .containsExactly(
+            "-TRYAGAIN", ":1", "-TRYAGAIN the request had no effect; send it again", "$-1");
   }
 
   @Test
