@@ -12,8 +12,11 @@ import dev.piecewise.checker.SetOrderTest.Looker;
 import dev.piecewise.checker.drive.Driver;
 import dev.piecewise.checker.drive.Host;
 import dev.piecewise.checker.drive.Library;
+import dev.piecewise.checker.drive.Run;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Clock;
@@ -21,17 +24,21 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.EnumSet;
+import java.util.GregorianCalendar;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.logging.Logger;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 import java.util.regex.Pattern;
@@ -1003,6 +1010,135 @@ class OtherJvmTest {
         .isEqualTo(Verdict.EXHAUSTED);
   }
 
+  static final class Clocked implements Driver {
+    final long begun = System.nanoTime();
+
+    @Override
+    public Node start(Host host) {
+      return (_, _) -> {};
+    }
+  }
+
+  record MakesClocked() implements Function<Run, Driver> {
+    @Override
+    public Driver apply(Run run) {
+      return new Clocked();
+    }
+  }
+
+  record Mixed() implements Suite {
+    @Override
+    public List<Check> checks() {
+      Function<String, Check> greeting = text -> between(() -> new Greeter(text), Idle::new);
+      return List.of(
+          greeting.apply("hello"),
+          driving(Clocked::new),
+          Check.named("named").drives(new Library("toy", 1, new MakesClocked())));
+    }
+  }
+
+  @Test
+  void aDriverMayReadAClockHoweverItsFactoryIsWritten() {
+    assertThat(new Mixed().checks().getFirst().run(OPTIONS.suite(Mixed.class)).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  record Limit(int most) {
+    static final Limit USUAL = new Limit(3);
+    static final List<String> NAMES = List.of("ann", "bob");
+    static final Logger LOG = Logger.getLogger("limit");
+  }
+
+  static final class Helpers {
+    static final Random RANDOM = new Random();
+    static final int ROOM = Limit.USUAL.most() - Limit.NAMES.size();
+
+    static {
+      Limit.LOG.fine("loaded");
+    }
+
+    static int twice(int number) {
+      return 2 * number;
+    }
+  }
+
+  static final class SharesConstants extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Limit.LOG.fine("received");
+      seen = Helpers.twice(Limit.USUAL.most() + Limit.NAMES.size());
+    }
+  }
+
+  @Test
+  void anInitializerDoesNotChangeAFixedRecordOrListByReadingIt() {
+    assertThat(looking(SharesConstants::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  record Bag(List<Integer> items) {
+    static final List<Bag> ALL = List.of(new Bag(new ArrayList<>()));
+  }
+
+  static final class Packer {
+    static {
+      Bag.ALL.getFirst().items().add(new Random().nextInt(2));
+    }
+
+    static void prepare() {}
+  }
+
+  static final class ThroughABag extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      Packer.prepare();
+      seen = Bag.ALL.getFirst().items().getFirst();
+    }
+  }
+
+  static final class TunerOfAll {
+    static {
+      for (Singleton each : Singleton.values()) {
+        each.jitter = new Random().nextInt(2);
+      }
+    }
+
+    static void prepare() {}
+  }
+
+  static final class ThroughAllValues extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      TunerOfAll.prepare();
+      seen = Singleton.INSTANCE.jitter;
+    }
+  }
+
+  static final class FromAZonedCalendar extends Looker {
+    static final long NOW = new GregorianCalendar(TimeZone.getTimeZone("UTC")).getTimeInMillis();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = NOW;
+    }
+  }
+
+  static final class FromTheStart extends Looker {
+    static final boolean KNOWN = ProcessHandle.current().info().startInstant().isPresent();
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = KNOWN;
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> anInitializerMayNotKeepADrawInTheseWaysEither() {
+    return refused(
+        List.of(
+            ThroughABag::new, ThroughAllValues::new, FromAZonedCalendar::new, FromTheStart::new),
+        "for a static initializer");
+  }
+
   static final class PrintsAReferredPong extends Looker {
     static final Note NOTE = Stream.generate(Pong::new).findFirst().orElseThrow();
 
@@ -1102,6 +1238,34 @@ class OtherJvmTest {
     Object reflect() throws ReflectiveOperationException {
       return Plugin.class.getDeclaredMethod("greet").invoke(null);
     }
+  }
+
+  static final class Picked {
+    static final Object FIRST = pick();
+  }
+
+  static final class Peeks extends Reflective {
+    @Override
+    Object reflect() throws ReflectiveOperationException {
+      return Class.forName("dev.piecewise.checker.OtherJvmTest$Picked")
+          .getDeclaredField("FIRST")
+          .get(null);
+    }
+  }
+
+  static final class Finds extends Reflective {
+    @Override
+    Object reflect() throws ReflectiveOperationException {
+      return MethodHandles.lookup()
+          .findStatic(Plugin.class, "choose", MethodType.methodType(Object.class));
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aFieldOrHandleThatALibraryLooksUpByNameIsRead() {
+    return Stream.of(
+        dynamicTest("field", () -> assertRefused(driving(Peeks::new), OPTIONS, "pick " + ORDER)),
+        dynamicTest("handle", () -> assertRefused(driving(Finds::new), OPTIONS, "pick " + ORDER)));
   }
 
   @Test

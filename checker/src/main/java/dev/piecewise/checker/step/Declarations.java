@@ -2,13 +2,16 @@ package dev.piecewise.checker.step;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.Signature;
 import java.lang.classfile.Signature.ClassTypeSig;
 import java.lang.classfile.Signature.TypeArg;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +47,9 @@ final class Declarations {
               "java/lang/(String|Character|Boolean|Byte|Short|Integer|Long|Float|Double)",
               "java/(math/BigInteger|time/(Duration|Instant)|util/UUID)",
               "dev/piecewise/machine/Bytes"));
+
+  private static final Set<String> LOGGERS =
+      Set.of("java/util/logging/Logger", "java/lang/System$Logger", "org/slf4j/Logger");
 
   private static final Pattern HOLDS_NO_RECORD =
       Pattern.compile("java/lang/(StringBuilder|Class|Enum|Throwable|\\w*Exception)");
@@ -95,15 +102,55 @@ final class Declarations {
   }
 
   /** Whether the field can be assigned, or what lies in it filled. */
-  static boolean mayChange(FieldModel field) {
-    if (field.flags().has(AccessFlag.ENUM)) {
-      return field.parent().orElseThrow().fields().stream()
-          .anyMatch(each -> !each.flags().has(AccessFlag.STATIC) && mayChange(each));
-    }
+  boolean mayChange(FieldModel field) {
+    return mayChange(field, new HashSet<>());
+  }
+
+  private boolean mayChange(FieldModel field, Set<String> tried) {
     return !field.flags().has(AccessFlag.FINAL)
-        || !(field.fieldTypeSymbol().isPrimitive()
-            || field.flags().has(AccessFlag.SYNTHETIC)
-            || NEVER_TIES.matcher(nameOf(field.fieldTypeSymbol())).matches());
+        || (!field.flags().has(AccessFlag.SYNTHETIC)
+            && mayChange(
+                isAFixedList(field) ? argumentOf(typeOf(field), 0) : typeOf(field), tried));
+  }
+
+  private boolean mayChange(Signature type, Set<String> tried) {
+    if (!(type instanceof ClassTypeSig named)) {
+      return !(type instanceof Signature.BaseTypeSig);
+    }
+    String name = nameOf(named);
+    if (NEVER_TIES.matcher(name).matches() || LOGGERS.contains(name) || !tried.add(name)) {
+      return false;
+    }
+    return classes
+        .apply(name)
+        .filter(it -> it.flags().has(AccessFlag.ENUM) || isKindOf(name, "java/lang/Record"))
+        .map(
+            it ->
+                it.fields().stream()
+                    .anyMatch(
+                        each -> !each.flags().has(AccessFlag.STATIC) && mayChange(each, tried)))
+        .orElse(true);
+  }
+
+  /** Whether it is only ever assigned straight from {@code List.of}. */
+  private static boolean isAFixedList(FieldModel field) {
+    List<CodeElement> code =
+        field.parent().orElseThrow().methods().stream()
+            .flatMap(method -> method.code().stream().flatMap(CodeModel::elementStream))
+            .toList();
+    return field.flags().has(AccessFlag.STATIC)
+        && field.fieldTypeSymbol().equals(ConstantDescs.CD_List)
+        && IntStream.range(1, code.size())
+            .filter(
+                at ->
+                    code.get(at) instanceof FieldInstruction it
+                        && it.opcode() == Opcode.PUTSTATIC
+                        && it.name().equals(field.fieldName()))
+            .allMatch(
+                at ->
+                    code.get(at - 1) instanceof InvokeInstruction it
+                        && it.owner().asInternalName().equals("java/util/List")
+                        && it.name().equalsString("of"));
   }
 
   static Signature typeOf(FieldModel field) {

@@ -63,6 +63,8 @@ final class Impurity {
               "java/time/[\\w/]+\\.(now|dateNow|system\\w*|tick\\w+)\\(.*",
               "java/util/\\w*Calendar\\.getInstance\\(.*",
               "java/util/(Date|GregorianCalendar|Random|SplittableRandom)\\.<init>\\(\\)V",
+              "java/util/GregorianCalendar\\.<init>\\(L.*",
+              "java/lang/ProcessHandle\\$Info\\.(startInstant|totalCpuDuration)\\(.*",
               "java/util/Collections\\.shuffle\\(Ljava/util/List;\\)V",
               "java/lang/(Strict)?Math\\.random\\(.*",
               "java/util/random/RandomGenerator(\\$\\w+)?\\.(getDefault|of)\\(.*",
@@ -84,7 +86,8 @@ final class Impurity {
               "java/(util/ServiceLoader\\.load|io/ObjectInputStream\\.readObject).*"));
 
   private static final Pattern LOOKS_UP =
-      Pattern.compile("java/lang/Class\\.get(Declared)?(Method|Constructor)s?\\(.*");
+      Pattern.compile(
+          "java/lang/(Class\\.get(Declared)?(Method|Constructor|Field)s?|invoke/MethodHandles\\$Lookup\\.find\\w+)\\(.*");
 
   /** The descriptors of predicates, factories and drivers. */
   private static final String CALLED_BY_THE_CHECKER =
@@ -130,6 +133,10 @@ final class Impurity {
     boolean matches(Pattern ofTheJdk) {
       return owner.startsWith("java/")
           && ofTheJdk.matcher(owner + "." + name + descriptor).matches();
+    }
+
+    boolean drives() {
+      return !name.equals("<init>") && descriptor.matches(DRIVES);
     }
 
     @Override
@@ -220,6 +227,14 @@ final class Impurity {
     return lambda.bootstrapArgs().size() > 2
         && lambda.bootstrapArgs().get(2) instanceof MethodTypeDesc type
         && type.descriptorString().matches(descriptor);
+  }
+
+  private boolean makesADriver(InvokeDynamicInstruction lambda) {
+    return lambda.bootstrapArgs().size() > 2
+        && lambda.bootstrapArgs().get(2) instanceof MethodTypeDesc type
+        && type.returnType().isClassOrInterface()
+        && withAncestors(Declarations.nameOf(type.returnType()))
+            .anyMatch("dev/piecewise/checker/drive/Driver"::equals);
   }
 
   private static Optional<String> findingOf(Class<?> type) {
@@ -396,8 +411,12 @@ final class Impurity {
               this,
               calls,
               (lambda, next) ->
-                  (!program.driven() && takes(lambda, DRIVES)) || storesOutside(used, next),
+                  (!program.driven() && (takes(lambda, DRIVES) || makesADriver(lambda)))
+                      || storesOutside(used, next),
               receives);
+      if (!program.driven()) {
+        seen.stream().filter(Call::drives).forEach(part.seen::add);
+      }
       Optional<String> draw = part.follow(DRAWS);
       if (draw.isPresent() || !used.addAll(part.staticsRead())) {
         return draw;
@@ -536,7 +555,16 @@ final class Impurity {
       part.follow(null);
     } while (part.addAllInitializers());
     return Stream.concat(part.fields(Opcode.PUTSTATIC), part.fields(Opcode.GETSTATIC))
-        .filter(Declarations::mayChange);
+        .flatMap(Impurity::orItsConstants)
+        .filter(new Declarations(this::classOf, null)::mayChange);
+  }
+
+  /** Code that has the {@code values()} of an enum has each of its constants. */
+  private static Stream<FieldModel> orItsConstants(FieldModel field) {
+    return field.fieldName().equalsString("$VALUES")
+        ? field.parent().orElseThrow().fields().stream()
+            .filter(it -> it.flags().has(AccessFlag.ENUM))
+        : Stream.of(field);
   }
 
   private Stream<FieldModel> fields(Opcode opcode) {
@@ -568,8 +596,21 @@ final class Impurity {
             .toList();
     boolean constructs = lookups.stream().anyMatch(call -> call.name.contains("Constructor"));
     return Stream.concat(code.stream().flatMap(Impurity::classNamedBy), texts.stream())
-        .flatMap(this::callsInto)
-        .filter(call -> call.name.equals("<init>") ? constructs : texts.contains(call.name));
+        .flatMap(
+            owner ->
+                Stream.concat(
+                    callsInto(owner)
+                        .filter(
+                            call ->
+                                call.name.equals("<init>")
+                                    ? constructs
+                                    : texts.contains(call.name)),
+                    initializersOf(Stream.of(owner).filter(_ -> hasAFieldAmong(owner, texts)))));
+  }
+
+  private boolean hasAFieldAmong(String owner, List<String> names) {
+    var declarations = new Declarations(this::classOf, null);
+    return names.stream().anyMatch(name -> declarations.field(owner, name).isPresent());
   }
 
   private static Stream<String> classNamedBy(CodeElement element) {
