@@ -160,9 +160,36 @@ A driver that is a lambda is judged by its interface. `RandomGenerator.getDefaul
 **Cost.** These are refused even if nothing depends on them: a clock that a monitor or a suite's own code reads for a log, a `Calendar` that is set to a fixed time afterwards, and a machine's look through the methods of a class.
 No check of the project is refused. Reading the ten suites takes as long as it did, as far as a busy machine can tell, since the search for draws is now skipped if the code has none.
 
+## Objects that other code made
+
+**How it showed.** An independent test of the last fix found these.
+
+- A machine or monitor could read a clock or draw through an object that it had not constructed: one that its factory gave it, a constant, or an enum's constant. So `new Leases(new SystemClock())` passed, and which of two opposite checks passed differed between JVMs.
+- So it did for a constant from a `GregorianCalendar` with a zone or from `ProcessHandle.Info`, for an initializer that changes each of an enum's `values()`, and for a field or method handle that a driver looks up by name.
+- The last fix refused harmless code. One kind was a suite of machines that also has a driver which reads a clock, if a `Supplier` or a named class makes that driver.
+  The other was a helper with an unused `Random`, whose initializer only reads a record, a list or a logger that the machine reads too.
+
+**Cause.** A machine was searched for draws by itself, where the scan knows no object that other code made. Initializers and suites were searched by themselves too, and they never call a handler.
+
+**Fix.**
+
+- One more search starts from all of these together: the initializers, the code that builds the suite, the predicates and factories, and the handlers of the machines and monitors.
+  In it a call reaches only a class that is of the type which the call names, and that is not made just for a static field which nothing reads. A machine that draws by itself still fails only its own checks.
+- Those calls are draws and lookups, and `values()` counts as each constant.
+- The search for a suite's draws leaves out a lambda that returns a `Driver`, and each method that takes only a `Run` or a `Host`.
+- A final field cannot change if it holds a logger, or a record, enum or static `List.of` whose parts cannot change.
+
+**Tests.** `OtherJvmTest` has fifteen more. Eleven failed before. The other four guard what must stay as it was, or the exemptions.
+
+**Cost.** The scan does not know which object a call is given. So a suite is refused if it makes a real clock of an interface that a machine calls, even if every machine gets a false one. That includes an enum with both kinds, and a false clock that extends the real one.
+The same test found two more refusals of harmless code, which remain: a reference to a clock in an instance field that the suite replaces, and a method of a monitor that reads a clock though no check calls it.
+To exempt the first while no code reads the field would not help, since a clock's field is always read somewhere. No check of the project is refused.
+
+**What failed.** The scan looks for an inherited method in every ancestor, so an interface's `roll` counted as a call of `Object.roll`, which any class with a `roll` could get. A type of the JDK must now have the method.
+
 ## What is left
 
-`known-issues/run B28` shows each of these, in ten cases. Each rule that is said to have been tried was built and run.
+`known-issues/run B28` shows each of these, in eleven cases. Each rule that is said to have been tried was built and run.
 
 - **Colliding keys.** Once more than eight keys share a bucket, `HashMap` orders those with equal hash codes by identity, unless they are comparable. Whether keys collide depends on their values, which no scan of types can know.
   The sure rule is to iterate only hash sets of strings, numbers and `Bytes`. It was tried, and refused `OneOutcome`, `ShedClients`, `Clearances` and `Commits`, in which the order does not matter, and it would refuse MicroRaft, which we cannot change.
@@ -175,6 +202,8 @@ No check of the project is refused. Reading the ten suites takes as long as it d
   A fresh object differs between the two runs of a handler.
 - **An input that is not known as a draw.** The scan has a list of the JDK's clocks and generators. A constant that is taken from the free memory is not on it, and its verdict split 3 to 5. It was tried to refuse all of `Runtime`, files, the network, properties and the environment.
   That caught it, but refused a constant such as `Boolean.getBoolean("debug")`, and it is still only a list. Whether such an input differs between two JVMs is not in the code. The verdict of a suite that reads one of those is never remembered.
+- **An initializer that is set off by name.** A machine may call `Class.forName`, and that class's initializer may store a draw in a field which the machine reads. The name is a value, and the scan does not follow it.
+  No rule was tried for this. To refuse the call, as other reflection is, would also refuse each library that only probes for an optional class.
 - **A draw that a library keeps.** A library or its suite may read a clock or draw a number outside a static initializer, and keep it for the life of the JVM. The two runs then agree.
   To refuse every draw in a library was tried, and refused MicroRaft, whose builder makes a `Random` that the driver replaces. To count each method that assigns a static field as an initializer was tried too.
   That caught a field that is filled on first use, but missed a static map, and refused a library that only notes when it was last called.

@@ -584,3 +584,7 @@ An independent review found the cause right and the test as strict, but the race
 To close that, the test would wait after its second start until only one write-ahead log and one manifest are left.
 
 For [B201](bug-201-judges-and-retention.md), the run that `DossierTest` saves has a retention time, which is a new field. Its earlier histories all end within that time, and no assertion has changed.
+
+# One more route of B28
+
+`known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.

@@ -44,6 +44,13 @@ WITH_A_SUITE = {
     "an identity inside a text": in_a_machine("record Blob(byte[] bytes) {} static final Blob BLOB = new Blob(new byte[1]);", '("" + BLOB).hashCode()'),
     "an identity printed as an Object": in_a_machine("static final Object LOCK = new Object();", '("" + LOCK).hashCode()'),
     "an input that is not known as a draw": in_a_machine("static final long FREE = Runtime.getRuntime().freeMemory();", "Long.bitCount(FREE)"),
+    "an initializer that is set off by name": in_a_machine("""
+      static int jitter;
+      static final class Tuner { static { jitter = new Random().nextInt(2); } }
+      static int tuned() {
+        try { Class.forName("Probe$Tuner"); } catch (ClassNotFoundException e) { throw new IllegalStateException(e); }
+        return jitter;
+      }""", "tuned()"),
     "reflection in a library": in_a_library("""
       public static final class Hidden { public static int first() { return Set.of(0, 1).iterator().next(); } }
       static int call(Class<?> type, String name) {

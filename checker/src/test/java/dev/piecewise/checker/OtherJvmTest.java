@@ -991,6 +991,27 @@ class OtherJvmTest {
         dynamicTest("monitor", () -> assertRefused(watched, OPTIONS, why)));
   }
 
+  static final class RollsItsOwn extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = new Real().roll();
+    }
+  }
+
+  record Careless() implements Suite {
+    @Override
+    public List<Check> checks() {
+      return List.of(looking(RollsItsOwn::new));
+    }
+  }
+
+  @Test
+  void aMachineThatDrawsByItselfFailsOnlyItsOwnChecks() {
+    Check check = new Careless().checks().getFirst();
+    assertThat(Fixtures.violationOf(check, OPTIONS.suite(Careless.class)).promise())
+        .contains("calls System.currentTimeMillis");
+  }
+
   record Drum() {
     long roll() {
       return System.nanoTime();

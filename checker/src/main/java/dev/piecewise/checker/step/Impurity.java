@@ -339,6 +339,8 @@ final class Impurity {
     Stream<Call> handlers =
         pieces
             .filter(it -> withAncestors(it).anyMatch(PIECES::contains))
+            .distinct()
+            .filter(it -> !drawsByItself(it))
             .flatMap(this::callsInto)
             .filter(call -> HANDLES.contains(call.name));
     Stream<Call> functions =
@@ -353,6 +355,13 @@ final class Impurity {
                 .toList(),
             (made, call) -> inUse.contains(made) && mayGet(made, call))
         .map(call -> call + " for a step");
+  }
+
+  /** Such a piece fails the checks that make it, and need not stop the rest of its suite. */
+  private boolean drawsByItself(String piece) {
+    return new Impurity(this, callsInto(piece).toList(), uncalled, receives)
+        .follow(DRAWS)
+        .isPresent();
   }
 
   /** The classes that are constructed, unless it is only for static fields that no code reads. */
