@@ -342,7 +342,8 @@ final class Impurity {
             .distinct()
             .filter(it -> !drawsByItself(it))
             .flatMap(this::callsInto)
-            .filter(call -> HANDLES.contains(call.name));
+            .filter(call -> HANDLES.contains(call.name) && !PIECES.contains(call.owner))
+            .filter(call -> !methodsFor(call).isEmpty());
     Stream<Call> functions =
         program.roots().stream()
             .filter(Class::isHidden)
