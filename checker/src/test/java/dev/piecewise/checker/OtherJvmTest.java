@@ -991,10 +991,10 @@ class OtherJvmTest {
         dynamicTest("monitor", () -> assertRefused(watched, OPTIONS, why)));
   }
 
-  static final class RollsItsOwn extends Looker {
+  record RollsItsOwn() implements Machine<Object> {
     @Override
     public void receive(Object message, Context context) {
-      seen = new Real().roll();
+      new Real().roll();
     }
   }
 
