@@ -174,7 +174,7 @@ No check of the project is refused. Reading the ten suites takes as long as it d
 **Fix.**
 
 - One more search starts from all of these together: the initializers, the code that builds the suite, the predicates and factories, and the handlers of the machines and monitors.
-  In it a call reaches only a class that is of the type which the call names, and that is not made just for a static field which nothing reads. A machine that draws by itself still fails only its own checks, unless it overrides the handler of another machine.
+  In it a call reaches only a class that is of the type which the call names, and that is not made just for a static field which nothing reads. A machine that draws by itself still fails only its own checks, unless the handler that draws overrides one that has code.
 - Those calls are draws and lookups, and `values()` counts as each constant.
 - The search for a suite's draws leaves out a lambda that returns a `Driver`, and each method that takes only a `Run` or a `Host`.
 - A final field cannot change if it holds a logger, or a record, enum or static `List.of` whose parts cannot change.

@@ -652,6 +652,7 @@ final class Impurity {
                       && (whole
                           || called.getOrDefault(call.name + call.descriptor, List.of()).stream()
                               .anyMatch(it -> receives.test(made.owner, it))))
+          .filter(call -> whole || !methodsFor(call).isEmpty())
           .filter(seen::add)
           .forEach(waiting::add);
     }
