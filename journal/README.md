@@ -140,10 +140,19 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B180 | [A member that had missed a move made a quorum with old disks](bug-180-a-member-that-missed-a-move.md) | Fixed |
 | B183 | [`recover` never ended while a split was open](bug-183-recover-waits-for-an-unborn-child.md) | Fixed |
 | B184 | [`recover` erased a split's child, and said nothing](bug-184-recover-erases-a-child.md) | Fixed |
-| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Open |
+| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Partly fixed |
 | B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
-| B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Open |
+| B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Fixed |
+| B189 | [Nodes that `recover` had given up woke, and overruled the recovered cluster](bug-189-given-up-nodes-overrule-a-recovery.md) | Partly fixed |
+| B190 | [After any `recover`, `move` refused every new child](bug-190-move-refuses-drawn-ids.md) | Fixed |
+| B191 | [Four verbs told the operator something wrong](bug-191-four-faults-of-the-verbs.md) | Fixed |
+| B192 | [A split at a lower slot hid a lost one, and half of all slots never served again](bug-192-a-lower-split-hides-a-lost-one.md) | Fixed |
+| B193 | [A new child met the table of a forgotten one, where no recovery had been needed](bug-193-a-forgotten-table-without-a-recovery.md) | Fixed |
+| B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | No fix is possible |
+| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Partly fixed |
+| B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
+| B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed as far as is possible |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |

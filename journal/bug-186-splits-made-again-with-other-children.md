@@ -37,4 +37,4 @@ The script now ends both splits with all keys, and so does one that loses every 
 **Limits.** The forgotten child's table is neither used nor deleted. Its writes are among those that `recover` gives up, in the slots that it names as `UNKNOWN`.
 A drawn id equals that of a given forgotten child with a chance of at most the founding number of shards in 800 million.
 
-**Review.** An independent test ran seven recoveries with lost splits, and each child got its own id. It found [B188](bug-188-an-interrupted-recovery-omits-a-loss.md). Nobody has tried to break the drawing of ids, which came later.
+**Review.** An independent test ran seven recoveries with lost splits, and each child got its own id. It found [B188](bug-188-an-interrupted-recovery-omits-a-loss.md). A second independent test, of the drawn ids, found [B190](bug-190-move-refuses-drawn-ids.md), [B192](bug-192-a-lower-split-hides-a-lost-one.md) and [B193](bug-193-a-forgotten-table-without-a-recovery.md).

@@ -5,7 +5,7 @@ The lost debit was in the child's, and no line listed it. An independent test of
 
 **Cause.** Only the shard whose write was cited counted as damaged, with the slots that it had by then.
 
-**Fix.** Its descendants count as damaged too. A descendant that itself waits for that shard is left out, with its own descendants, since it was split off before the loss.
+**Fix.** Its descendants count as damaged too.
 
 **Tests.** `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince` now also requires the transaction and the child's slots, and `SurvivingReplicasTest.theShardsThatMayHaveBeenSplitOffSinceALossShareIt` shows who counts.
 The script that found it now sees the transfer listed with its id.
@@ -14,3 +14,4 @@ The script that found it now sees the transfer listed with its id.
 
 **Review.** An independent test broke the fix by losing the parent's nodes and restarting the child. Every child waits for a parent that is gone, so it had passed for an older one. It now does so only if the parent survives
 (`SurvivingReplicasTest.everyChildWaitsForAParentThatIsGoneSoThatShowsNothing`). The case beside that one now gives the parent a log, as its scene always meant.
+A second independent test broke that with a parent that went back twice. No descendant is left out any longer (`theShardsThatMayHaveBeenSplitOffSinceALossShareIt`), and its script sees the transfer listed.

@@ -1,6 +1,6 @@
 # B23. Copies of running nodes' folders start with half a transaction
 
-**State: fixed. No fix is possible for lost writes that have left no trace in another shard.** An independent review found it at faa236d.
+**State: fixed as far as half a transaction goes. Lost writes that have left no trace in another shard have no fix, and a lost refusal is open.** An independent review found it at faa236d.
 
 **How it showed.** The folders of six running nodes were copied one after the other, and a transfer committed in between. Started together, the copies were `healthy`, and
 balances of 100 and 100 had become 100 and 130.
@@ -39,8 +39,14 @@ An independent test showed that by pausing the coordinator, and read `old` besid
 - A canvass passes through each participant on its way to the log. The leader forgets what those shards had vouched for, and objects on behalf of decisions that it has yet to log. `recover` has it forget all.
 - A shard that has kept running is awaited until the leader of its latest term has answered, or all its replicas have. An earlier leader can then commit and confirm nothing, and a later one has to ask anew. So nothing has to be stored.
 
-`LateVoteTest` has nine cases, and `HostTest.aRunningShardIsAwaitedUntilItsLatestLeaderHasAnswered` one. The script now reads `old` twice.
-**It costs** a round trip for the first transaction that a new leader shares with each other shard, and one on each side at the end of a split. A repeated question also goes through the followers, but if no node of one shard reaches the other's leader,
+`LateVoteTest` has thirteen cases, and `HostTest.aRunningShardIsAwaitedUntilItsLatestLeaderHasAnswered` one. The script now reads `old` twice. The first version had three faults.
+
+- An independent test found that a shard acted on its *own* lost vote, while its fellow went by the vote that it had cast since. It now drops that decision too (`norByTheShardThatHasLostItsVoteAndCastAnother`).
+- The same test found that each part of an attempt asked each other part. One `MSET` over 512 shards then stalled an idle cluster for 18 s or more. Now one `Notary` on each node asks for all its leaders, and the read after that `MSET` takes 1.2 s, where it took 0.9 s before the fix
+  (`oneQuestionServesAllRequestsBeforeItAndNoLaterOne`).
+- B185's case showed that a shard which failed just after its first commit with another left that one's keys locked. A leader now asks as it votes, and holds the vote back until it has the answer, for at most 200 ms (`aShardThatFailsJustAfterAFirstCommitKeepsNoKeyLockedElsewhere`).
+
+**It costs** up to a round trip for the first transaction that a new leader shares with each other shard, and one on each side at the end of a split. A repeated request also goes through the followers' nodes. But if no node of a shard reaches the other's leader,
 a new leader keeps the keys of their common transactions locked, even though the coordinator reaches both. A canvass also waits for the election in a running shard that has a silent node. The peer format is now 6.
 
 **Tests.** `CitationsTest` drives two groups. `RestoreTest.disksFromEitherSideOfATransactionServeOnlyOnAnOperatorsWord` does it on real processes, after a plain restart of all.
@@ -64,6 +70,9 @@ shared a transaction with, where it used to need only its own nodes and the topo
 A coordinator that had the votes may confirm such a write even after the restore, since it can be paused between its last check and its reply. The write is then lost whole, like any other that the snapshots lack.
 `known-issues/run B23` runs [a-lost-vote-is-counted-late.py](../known-issues/scripts/a-lost-vote-is-counted-late.py), which shows that and is expected to fail. It cannot tell, and says so loudly, if it sees half of the write.
 
+**A lost refusal.** If the lost vote was a decline, and a copy of the prepare is held up across the restore too, the shard may vote yes on it. The transaction then commits whole, though its client was told that it had not. An independent test saw that once.
+The fix left to try is that each prepare names the origin under which its attempt began, so that a shard refuses attempts from before its restart. That changes every commit, and was not tried. This route has no case of its own, since its script mostly misses the race.
+
 **What failed.** The first design made a citation a floor for the *cited* shard, gathered while the nodes compare their topologies. That step lets one node stay silent, and the newest snapshot may be the only one
 with the commit: started last, it would have found the other shard already serving. So the citing shard asks, and waits for proof. The first version of that sent its questions straight to the
 other log, which takes no requests from afar, and every restart of all stopped. Only real processes showed it.
@@ -77,5 +86,6 @@ The last rule of the canvass closes that (`CitationsTest.aReplicaThatKeptRunning
 It broke it in two more ways. A shard that had been corroborated before the restore, and was elected after it, kept the old answer (`whatWasCorroboratedBeforeALongWaitIsAskedAgain`).
 And a log of an abandoned history passed if its last origin had a higher index than the cited one, so origins are now compared by name (`norFromAnAbandonedHistoryThatHadComeFurther`).
 A second independent test found no false stop in about 60 ordinary faults, and two narrower routes. A restored disk and a lagging replica made up a shard's majority (`HostTest.soDoesAnyAnswerFromOneWhoseFellowsMayHaveKeptRunning`).
-And a corroboration grew old while the canvass waited (`CitationsTest.soIsWhatWasCorroboratedWhileTheCanvassWaited`). Both tests failed before. Nobody has tried to break those two repairs.
+And a corroboration grew old while the canvass waited (`CitationsTest.soIsWhatWasCorroboratedWhileTheCanvassWaited`). Both tests failed before.
+A third independent test found that a corroboration still grew old if the candidate lost its quorum after its canvass. A replica that objects to a canvass now doubts its own citations (`CitationsTest.andWhatWasCorroboratedAfterItIfTheVotersCanvassShowsTheLoss`).
 By reading, a leader that is still a suspect, or was just forced, counts restarted followers without an election. And a shard that cites an earlier namesake of a child stops that child at its next restart, until `recover` is run.

@@ -581,6 +581,16 @@ That case has since left `known-issues/`, unchanged, because it passes. The coor
 `theScrubOfARunningStoreFindsAllThatAStartWould` failed once, since RocksDB deleted its write-ahead log of the earlier life between the listing of the files and the reading of that one's size.
 A file that is gone now has no places to flip, as an empty one always had. Every other file gets the same flips, and the least number of reports is the same.
 An independent review found the cause right and the test as strict, but the race only narrowed. If the purge is held up for over a hundred flips, it can still take a file from under `copyOf`.
-To close that, the test would wait after its second start until only one write-ahead log and one manifest are left.
+The test now waits after its second start until only one write-ahead log and one manifest are left, and again fails if a file is gone.
 
 For [B201](bug-201-judges-and-retention.md), the run that `DossierTest` saves has a retention time, which is a new field. Its earlier histories all end within that time, and no assertion has changed.
+
+## With the last fixes
+
+An independent review checked each of these.
+
+| Change | Judgement |
+|---|---|
+| `SurvivingReplicasTest` gave a parent a log, and `NodeTest` expects format 7 | As strict |
+| `HostTest`, `DrivenGroup` and `SteadyTable` name the new fields of a canvass | As strict. No assertion changed |
+| B23's script now shows a confirmed write that is lost whole | As strict in what it accepts. Half a write is reported as "could not tell", and fails `LateVoteTest` |

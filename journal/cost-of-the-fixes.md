@@ -27,4 +27,4 @@ The same command, on the same kind of machine, again with three runs of each com
 A commit now takes 13% more CPU and writes 32% more, and the median wait is 3.5 ms longer. The p99 shows no clear change. [B23's citations](bug-23-copies-of-running-nodes.md) are the likely cause of most of that, but the fixes were not timed one by one.
 One later change adds a few bytes to each answer of a replica, and was not timed. The ledger does not show the largest cost: [a pipeline of plain writes](bug-165-a-pipeline-ties-shards-together.md) to many slots is now up to 60 times slower.
 
-The later fixes of B23, B48, B70, B126 and B182 to B187 came after these runs, and are not in the figures. Their pages say what each costs.
+The later fixes of B23, B48, B70, B126 and B182 to B201 came after these runs, and are not in the figures. Their pages say what each costs.

@@ -1,0 +1,11 @@
+# B194. Some clients time out and send a write again, which then runs twice
+
+**State: no fix is possible.** An independent test of the clients' side found it.
+
+**How it shows.** One link was cut for 3.3 s. With their default settings, go-redis ran an `INCR` twice, and Redisson a batch or an `EXEC`. Every reply of the node was true.
+
+**Cause.** Those clients send a command again after 3 s without a reply, and a node waits for up to 5 s before it says `-INDOUBT`.
+
+**Why it has no fix.** A plain write has no id, so its copy cannot be told from a new one. An earlier `-INDOUBT` would help only a single command on a node that is not itself paused, and would leave more writes in doubt. A paused Redis has the same effect.
+
+**Test.** `known-issues/run B194` runs [client-times-out-and-resends.py](../known-issues/scripts/client-times-out-and-resends.py), which is expected to fail.
