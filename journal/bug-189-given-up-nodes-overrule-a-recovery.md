@@ -1,6 +1,6 @@
 # B189. Nodes that `recover` had given up woke, and overruled the recovered cluster
 
-**State: fixed, unless the ids of those nodes have gone to new ones.** An independent test of the operator's tools found it at 25148a28.
+**State: fixed, unless the ids of those nodes have gone to new ones, or they had a recovery of their own.** An independent test of the operator's tools found it at 25148a28.
 
 **How it showed.** Two of three nodes froze, and `recover --lost` went on from the third. When the two woke, the third took their topology and erased its replicas. All 100 writes since the recovery were gone, and `status` said `healthy`.
 It needs only that the survivor has missed an era, as a restored backup always has. Nodes that had joined after a backup did the same. Or they elected a leader for a restored shard, and thousands of confirmed transfers were lost. Or they went on serving by themselves.
@@ -22,4 +22,5 @@ It needs only that the survivor has missed an era, as a restored backup always h
 
 **What remains.** Ids are counted on from the restored topology, so new nodes can get those of the nodes that were given up. While the new ones run, the old ones are hung up on, are never cured, and serve their own clients. While they are down, the old ones can take their places and stop a shard.
 `known-issues/run B189` runs [given-up-nodes-whose-ids-are-reused.py](../known-issues/scripts/given-up-nodes-whose-ids-are-reused.py), which is expected to fail. The fix left to try is a random name for each joining, which the handshake checks.
+If the history that was given up had a recovery of its own, and had removed the restored nodes, each side ignores the other, and both serve. Only clocks could choose between them, and a wrong one would erase the true history.
 Nodes that joined after snapshots which went back in place are [B16's remainder](bug-16-abandoned-history.md), unless `recover` has forced the directory or removed them.

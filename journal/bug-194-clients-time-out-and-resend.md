@@ -6,6 +6,8 @@
 
 **Cause.** Those clients send a command again after 3 s without a reply, and a node waits for up to 5 s before it says `-INDOUBT`.
 
+A second independent test found that Redisson also resends a refused command of a plain batch after the later ones have run, so that the older of two `SET`s wins. The same setting prevents that.
+
 **Why it has no fix.** A plain write has no id, so its copy cannot be told from a new one. An earlier `-INDOUBT` would help only a single command on a node that is not itself paused, and would leave more writes in doubt. A paused Redis has the same effect.
 
 **Test.** `known-issues/run B194` runs [client-times-out-and-resends.py](../known-issues/scripts/client-times-out-and-resends.py), which is expected to fail.

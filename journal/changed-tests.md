@@ -594,3 +594,7 @@ An independent review checked each of these.
 | `SurvivingReplicasTest` gave a parent a log, and `NodeTest` expects format 7 | As strict |
 | `HostTest`, `DrivenGroup` and `SteadyTable` name the new fields of a canvass | As strict. No assertion changed |
 | B23's script now shows a confirmed write that is lost whole | As strict in what it accepts. Half a write is reported as "could not tell", and fails `LateVoteTest` |
+| `FlippedBytesTest` waits for the purge, and `RecoverTest` has one more assertion | Stricter |
+| `SurvivingReplicasTest` expects every descendant to share a loss | Still an exact match, in the cautious direction |
+| `AbandonedChartTest`'s context records more | As strict |
+| Five traces name the new field of a split's order | Each still shows its bug with its patch |

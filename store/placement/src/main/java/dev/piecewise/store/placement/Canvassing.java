@@ -34,6 +34,9 @@ final class Canvassing {
   private static final long SHORTEST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 800;
 
+  /** For each silent node. All its replicas answer by each. */
+  private static final int MOST_DETOURS = 2;
+
   record Count() {}
 
   /** The ends of the logs in this round, and of those in the next, by shard. */
@@ -46,6 +49,9 @@ final class Canvassing {
 
   private final TreeSet<Integer> missingWrites = new TreeSet<>();
   private final TreeSet<Integer> lost = new TreeSet<>();
+
+  /** The latest round of each other node in whose place this one has asked. */
+  private final TreeMap<Integer, Long> passedOn = new TreeMap<>();
 
   /** Names this round among those of all starts of the node. */
   private long round;
@@ -72,7 +78,20 @@ final class Canvassing {
     lost.addAll(nodes);
   }
 
-  void hear(Post.Objections answer) {
+  void passOn(Post.Canvass canvass, int silent, Context context) {
+    passedOn.put(canvass.node(), canvass.round());
+    context.send(
+        Post.HOST.at(silent),
+        new Post.Canvass(canvass.ends(), context.self().node(), canvass.round()));
+  }
+
+  void hear(Post.Objections answer, Context context) {
+    passedOn.forEach(
+        (asker, itsRound) -> {
+          if (itsRound == answer.round() && itsRound != round) {
+            context.send(Post.HOST.at(asker), answer);
+          }
+        });
     if (pauseMillis != 0 && answer.round() == round) {
       heard.computeIfAbsent(answer.shard(), _ -> new TreeMap<>()).put(answer.node(), answer);
       if (answer.trusted()) {
@@ -85,6 +104,7 @@ final class Canvassing {
   void count(Chart chart, Context context) {
     List<Integer> awaited = awaited(chart);
     if (!awaited.isEmpty() && !ends.isEmpty()) {
+      askForSilentLeaders(chart, context);
       ask(awaited, Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS), context);
       return;
     }
@@ -144,8 +164,40 @@ final class Canvassing {
     return answers.stream().anyMatch(it -> it.reigning() && it.term() == term);
   }
 
+  /** A leader that only this node cannot reach is not replaced, so its followers ask it. */
+  private void askForSilentLeaders(Chart chart, Context context) {
+    var detours = new TreeMap<Integer, TreeSet<Integer>>();
+    for (Group shard : chart.groups()) {
+      Map<Integer, Post.Objections> answers = heard.getOrDefault(shard.id(), Map.of());
+      List<Integer> running =
+          answers.values().stream()
+              .filter(Post.Objections::trusted)
+              .map(Post.Objections::node)
+              .toList();
+      if (running.size() > 1 && !includesLatestLeader(answers.values())) {
+        chart.remaining(shard.hosts()).stream()
+            .filter(node -> !answers.containsKey(node))
+            .forEach(node -> detours.computeIfAbsent(node, _ -> new TreeSet<>()).addAll(running));
+      }
+    }
+    Post.Canvass question = question(context);
+    detours.forEach(
+        (silent, followers) ->
+            followers.stream()
+                .filter(node -> node != question.node())
+                .limit(MOST_DETOURS)
+                .forEach(
+                    node ->
+                        context.send(
+                            Post.HOST.at(node), new Post.CanvassInMyPlace(question, silent))));
+  }
+
+  private Post.Canvass question(Context context) {
+    return new Post.Canvass(List.copyOf(ends.values()), context.self().node(), round);
+  }
+
   private void ask(List<Integer> nodes, long millis, Context context) {
-    var question = new Post.Canvass(List.copyOf(ends.values()), context.self().node(), round);
+    Post.Canvass question = question(context);
     nodes.forEach(node -> context.send(Post.HOST.at(node), question));
     pauseMillis = millis;
     context.setTimer(new Count(), Duration.ofMillis(millis));

@@ -257,7 +257,9 @@ public final class Host implements Machine<Object> {
         }
       }
       case Tenancy.Resuming(Reach reach) -> canvassing.await(reach, chart, context);
-      case Post.Objections objections -> canvassing.hear(objections);
+      case Post.Objections objections -> canvassing.hear(objections, context);
+      case Post.CanvassInMyPlace(var canvass, int silent) ->
+          canvassing.passOn(canvass, silent, context);
       case Post.Canvass(List<Reach> ends, int node, long round) -> {
         var question = new Vouching.Doubt(ends, node, round);
         tenants.staying().stream()

@@ -111,6 +111,12 @@ public final class Post {
     }
   }
 
+  /**
+   * Has the receiver put a canvass to a node that may be cut off from its asker, and pass the
+   * answers back.
+   */
+  public record CanvassInMyPlace(Canvass canvass, int silent) implements ToHost {}
+
   /** The answer of one shard's replica on a node. */
   public record Objections(
       List<Integer> against,

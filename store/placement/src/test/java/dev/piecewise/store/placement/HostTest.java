@@ -142,6 +142,27 @@ class HostTest {
   }
 
   @Test
+  void aLeaderThatItCannotReachIsAskedByItsFollowers() {
+    Host follower = startOn(founding(REMOVED));
+    Host host = canvassingHost();
+    answerIn(1, false, 0, host);
+    answerIn(1, false, 3, host);
+    outcomeAfterAPause(host);
+    Post.CanvassInMyPlace detour = sent(Post.CanvassInMyPlace.class).orElseThrow();
+    assertThat(detour.silent()).isEqualTo(4);
+
+    addressees.clear();
+    follower.receive(
+        new Post.CanvassInMyPlace(new Post.Canvass(detour.canvass().ends(), 7, round()), 4),
+        context());
+    answerIn(1, true, 4, follower);
+
+    assertThat(addressees).containsExactly(Post.HOST.at(4), Post.HOST.at(7));
+    host.receive(messages.getLast(), context());
+    assertThat(outcomeAfterAPause(host)).contains(new Log.Canvassed(END, false));
+  }
+
+  @Test
   void afterAPowerCutOneSilentNodeDelaysNothing() {
     Host host = canvassingHost();
     answer(host, 0, false);
