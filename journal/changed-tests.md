@@ -598,3 +598,4 @@ An independent review checked each of these.
 | `SurvivingReplicasTest` expects every descendant to share a loss | Still an exact match, in the cautious direction |
 | `AbandonedChartTest`'s context records more | As strict |
 | Five traces name the new field of a split's order | Each still shows its bug with its patch |
+| `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce` failed once, since a socket reports its memory just after it has written its replies. It now waits for the same bound | As strict. It fails if a repeated key is counted |

@@ -34,7 +34,7 @@ class AbandonedChartTest {
   private static final Eras WEDNESDAY =
       new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 7, 0, false), ALL.size(), false)));
   private static final Eras TUESDAY =
-      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 6, 0, false), ALL.size(), false)));
+      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 6, 0, false), 4, false)));
   private static final Eras RECOVERED =
       new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 8, 0, true), ALL.size(), true)));
 
