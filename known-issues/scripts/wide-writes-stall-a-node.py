@@ -1,4 +1,4 @@
-"""Clients pipeline writes across all 256 shards of a node, and leave. From 5 s afterwards, the node must answer every write within 5 s."""
+"""Clients pipeline writes across all 256 shards of a node, and leave. From 10 s afterwards, the node must answer every write within 5 s."""
 import os
 os.environ.setdefault("PIECEWISE_NODE_OPTIONS", "-Xms512m -Xmx2g")
 from transactions import *
@@ -6,8 +6,9 @@ import contextlib
 
 c = Cluster(1, 256, "--threads", 3)
 status = healthy(c)
-words = [word for shard in range(256) for word in (key_on(status, shard, "k%d-" % shard), "v")]
-insist(Client(0, 30), "MSET", *words)
+keys, client = [key_on(status, shard, "k%d-" % shard) for shard in range(256)], Client(0, 30)
+for key in keys: insist(client, "SET", key, "v" * 16_000)
+words = [word for key in keys for word in (key, 1)]
 requests, end = encode("MSET", *words) * 100, now() + 30
 
 
@@ -21,7 +22,8 @@ def write():
 crowd = [threading.Thread(target=write) for _ in range(400)]
 for t in crowd: t.start()
 for t in crowd: t.join()
-gone = now()
-time.sleep(5)
-while not unsure(reply := Client(0, 5).call("SET", "other", 1)) and now() - gone < 25: time.sleep(.5)
-finish(SHOWS if unsure(reply) else GONE, "%.0f s after the last writer had gone, a SET of another key got %s" % (now() - gone, reply.split()[0]))
+gone = late = now()
+while now() - gone < 40 and now() - late < 15:
+    if unsure(Client(0, 5).call("SET", "other", 1)): late = now()
+    time.sleep(1)
+finish(SHOWS if late - gone > 10 else GONE, "the last SET of another key failed %.0f s after the writers had gone" % (late - gone))

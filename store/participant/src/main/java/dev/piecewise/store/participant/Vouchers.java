@@ -72,7 +72,7 @@ final class Vouchers {
       }
     }
     if (!unheard.isEmpty()) {
-      request(new Queue(), unheard, context);
+      request(unheard, false, context);
     }
   }
 
@@ -188,20 +188,27 @@ final class Vouchers {
     return queue;
   }
 
-  /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
   private void request(Queue queue, List<ShardMap.Owner> shards, Context context) {
+    boolean isRepeat =
+        queue.lastRequest > doubted
+            || shards.stream().anyMatch(it -> expected.containsKey(it.shard()));
+    request(shards, isRepeat, context);
+    queue.lastRequest = requests;
+    queue.patrolsLeft = patience;
+  }
+
+  /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
+  private void request(List<ShardMap.Owner> shards, boolean isRepeat, Context context) {
     int self = context.self().node();
     var name = new Vouching.Name(context.incarnation(), desk.reign, ++requests);
     var request = new Vouching.Request(name, shards, context.self(Vouching.SHARD));
     context.send(Vouching.NOTARY.at(self), request);
-    if (queue.lastRequest > doubted) {
+    if (isRepeat) {
       desk.estate.map().rangesOf(desk.shard).stream()
           .flatMap(range -> range.owner().nodes().stream())
           .filter(node -> node != self)
           .forEach(node -> context.send(Vouching.NOTARY.at(node), request));
     }
-    queue.lastRequest = requests;
-    queue.patrolsLeft = patience;
   }
 
   /** One that the map lacks is left out. Asking for its vote brings its route. */

@@ -238,6 +238,7 @@ class LateVoteTest {
     decide(LATE, 0, 1);
 
     assertBalanceSettlesAt(2);
+    assertThat(simulation.sent(Fellow.Resolve.class)).as("questions about votes").isZero();
   }
 
   @Test
