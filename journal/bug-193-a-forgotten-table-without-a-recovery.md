@@ -7,6 +7,6 @@ An independent test of [B186's fix](bug-186-splits-made-again-with-other-childre
 
 **Fix.** A host tells the directory of each table that it has and its topology lacks, and the directory draws another id. A second independent test broke that with a new leader that had not yet heard the host, so a split now waits until each of its founders has reported.
 
-**Tests.** `RestoreTest.aNewChildNeverMeetsTheTableOfAForgottenOne` and `ForemanTest.norASplitOnOneThatMayHaveAStrayTable`. Both scripts now end with all 500 keys.
+**Tests.** `RestoreTest.aNewChildNeverMeetsTheTableOfAForgottenOne` and `ForemanTest.aNewLeaderFoundsNoChildOnANodeThatItHasNotHeard`. Both scripts now end with all 500 keys.
 
 **Cost.** Such a child has an id of ten digits. A split may wait for up to five seconds after the directory has had an election.

@@ -599,3 +599,5 @@ An independent review checked each of these.
 | `AbandonedChartTest`'s context records more | As strict |
 | Five traces name the new field of a split's order | Each still shows its bug with its patch |
 | `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce` failed once, since a socket reports its memory just after it has written its replies. It now waits for the same bound | As strict. It fails if a repeated key is counted |
+
+The trace `split-ordered-before-the-child-runs` was then replaced, since a split now waits for its founders' reports. The same check found the new one with the same patch and the same monitor.

@@ -172,13 +172,9 @@ final class Clerk {
         return refusal(Reason.NODE_DOWN, node);
       }
     }
-    if (!roll.mayAgree(group.members())) {
-      return refusal(Reason.SHARD_DOWN, group.id());
-    }
-    // A new leader takes nobody for down yet, and a restart would wait for a dead newcomer.
-    boolean allHeard =
-        to.stream().allMatch(node -> group.members().contains(node) || roll.isUp(node));
-    return allHeard ? begin(group.aimedAt(to)) : new Later();
+    return roll.mayAgree(group.members())
+        ? begin(group.aimedAt(to))
+        : refusal(Reason.SHARD_DOWN, group.id());
   }
 
   private Ruling begin(Group withTask) {

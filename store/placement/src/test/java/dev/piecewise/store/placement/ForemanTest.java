@@ -59,19 +59,7 @@ class ForemanTest {
   }
 
   @Test
-  void aNewLeaderBeginsNoMoveToANodeThatItHasNotHeard() {
-    var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
-    directory.dead.add(4);
-    directory.elect();
-    directory.pass(1);
-
-    directory.ask(new Change.Move(0, List.of(1, 2, 4)));
-
-    assertThat(directory.chart().group(0).orElseThrow().task()).isEmpty();
-  }
-
-  @Test
-  void norASplitOnOneThatMayHaveAStrayTable() {
+  void aNewLeaderFoundsNoChildOnANodeThatItHasNotHeard() {
     var directory = new DrivenDirectory(5, List.of(List.of(1, 2, 3)));
     directory.dead.add(3);
     directory.elect();
