@@ -1,4 +1,4 @@
-"""Clients pipeline writes across all 256 shards of a node, and leave. From 10 s afterwards, the node must answer every write within 5 s."""
+"""Clients pipeline writes across all 256 shards of a node, and leave. Afterwards the node must answer every write within 5 s."""
 import os
 os.environ.setdefault("PIECEWISE_NODE_OPTIONS", "-Xms512m -Xmx2g")
 from transactions import *
@@ -26,4 +26,4 @@ gone = late = now()
 while now() - gone < 40 and now() - late < 15:
     if unsure(Client(0, 5).call("SET", "other", 1)): late = now()
     time.sleep(1)
-finish(SHOWS if late - gone > 10 else GONE, "the last SET of another key failed %.0f s after the writers had gone" % (late - gone))
+finish(SHOWS if late > gone else GONE, "the last SET of another key failed %.0f s after the writers had gone" % (late - gone))
