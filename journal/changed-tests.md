@@ -581,10 +581,27 @@ That case has since left `known-issues/`, unchanged, because it passes. The coor
 `theScrubOfARunningStoreFindsAllThatAStartWould` failed once, since RocksDB deleted its write-ahead log of the earlier life between the listing of the files and the reading of that one's size.
 A file that is gone now has no places to flip, as an empty one always had. Every other file gets the same flips, and the least number of reports is the same.
 An independent review found the cause right and the test as strict, but the race only narrowed. If the purge is held up for over a hundred flips, it can still take a file from under `copyOf`.
-To close that, the test would wait after its second start until only one write-ahead log and one manifest are left.
+The test now waits after its second start until only one write-ahead log and one manifest are left, and again fails if a file is gone.
 
 For [B201](bug-201-judges-and-retention.md), the run that `DossierTest` saves has a retention time, which is a new field. Its earlier histories all end within that time, and no assertion has changed.
 
 # One more route of B28
 
 `known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.
+
+## With the last fixes
+
+An independent review checked each of these.
+
+| Change | Judgement |
+|---|---|
+| `SurvivingReplicasTest` gave a parent a log, and `NodeTest` expects format 7 | As strict |
+| `HostTest`, `DrivenGroup` and `SteadyTable` name the new fields of a canvass | As strict. No assertion changed |
+| B23's script now shows a confirmed write that is lost whole | As strict in what it accepts. Half a write is reported as "could not tell", and fails `LateVoteTest` |
+| `FlippedBytesTest` waits for the purge, and `RecoverTest` has one more assertion | Stricter |
+| `SurvivingReplicasTest` expects every descendant to share a loss | Still an exact match, in the cautious direction |
+| `AbandonedChartTest`'s context records more | As strict |
+| Five traces name the new field of a split's order | Each still shows its bug with its patch |
+| `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce` failed once, since a socket reports its memory just after it has written its replies. It now waits for the same bound | As strict. It fails if a repeated key is counted |
+
+The trace `split-ordered-before-the-child-runs` was then replaced, since a split now waits for its founders' reports. The same check found the new one with the same patch and the same monitor.
