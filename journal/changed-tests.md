@@ -585,10 +585,6 @@ The test now waits after its second start until only one write-ahead log and one
 
 For [B201](bug-201-judges-and-retention.md), the run that `DossierTest` saves has a retention time, which is a new field. Its earlier histories all end within that time, and no assertion has changed.
 
-# One more route of B28
-
-`known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.
-
 ## With the last fixes
 
 An independent review checked each of these.
@@ -605,3 +601,7 @@ An independent review checked each of these.
 | `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce` failed once, since a socket reports its memory just after it has written its replies. It now waits for the same bound | As strict. It fails if a repeated key is counted |
 
 The trace `split-ordered-before-the-child-runs` was then replaced, since a split now waits for its founders' reports. The same check found the new one with the same patch and the same monitor.
+
+# One more route of B28
+
+`known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.
