@@ -45,7 +45,7 @@ An independent test showed that by pausing the coordinator, and read `old` besid
 - The same test found that each part of an attempt asked each other part. One `MSET` over 512 shards then stalled an idle cluster for 18 s or more. Now one `Notary` on each node asks for all its leaders, and the read after that `MSET` takes 1.2 s, where it took 0.9 s before the fix
   (`oneQuestionServesAllRequestsBeforeItAndNoLaterOne`).
 - B185's case showed that a shard which failed just after its first commit with another left that one's keys locked. A leader now asks as it votes, and holds the vote back until it has the answer, for at most 200 ms (`aShardThatFailsJustAfterAFirstCommitKeepsNoKeyLockedElsewhere`).
-- Another independent test found that one cut link, to the leader of an unrelated shard, kept a restarted shard out. That leader's followers now ask it (`HostTest.aLeaderThatItCannotReachIsAskedByItsFollowers`).
+- Another independent test found that one cut link, to the leader of an unrelated shard, kept a restarted shard out. That leader's followers now ask it (`HostTest.aLeaderThatItCannotReachIsAskedByItsFollowers`), even if only one has kept running, as a further test showed to be needed.
 - That test also found the storm again beside one cut link, since a decision's request went the same way as the vote's, which had not been answered. It now goes through the followers' nodes at once (`theQuestionGoesRoundACutLink`).
 
 **It costs** up to a round trip for the first transaction that a new leader shares with each other shard, and one on each side at the end of a split. A repeated request also goes through the followers' nodes. But if no node of a shard reaches the other's leader,

@@ -174,7 +174,7 @@ final class Canvassing {
               .filter(Post.Objections::trusted)
               .map(Post.Objections::node)
               .toList();
-      if (running.size() > 1 && !includesLatestLeader(answers.values())) {
+      if (!running.isEmpty() && !includesLatestLeader(answers.values())) {
         chart.remaining(shard.hosts()).stream()
             .filter(node -> !answers.containsKey(node))
             .forEach(node -> detours.computeIfAbsent(node, _ -> new TreeSet<>()).addAll(running));

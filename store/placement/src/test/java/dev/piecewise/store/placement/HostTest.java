@@ -163,6 +163,15 @@ class HostTest {
   }
 
   @Test
+  void evenIfOnlyOneOfThemHasKeptRunning() {
+    Host host = canvassingHost();
+    answerIn(1, false, 0, host);
+    answer(host, 3, false);
+    outcomeAfterAPause(host);
+    assertThat(sent(Post.CanvassInMyPlace.class)).isPresent();
+  }
+
+  @Test
   void afterAPowerCutOneSilentNodeDelaysNothing() {
     Host host = canvassingHost();
     answer(host, 0, false);
