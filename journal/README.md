@@ -154,7 +154,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
-| B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed as far as is possible |
+| B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Partly fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |

@@ -24,3 +24,4 @@ It needs only that the survivor has missed an era, as a restored backup always h
 `known-issues/run B189` runs [given-up-nodes-whose-ids-are-reused.py](../known-issues/scripts/given-up-nodes-whose-ids-are-reused.py), which is expected to fail. The fix left to try is a random name for each joining, which the handshake checks.
 If the history that was given up had a recovery of its own, and had removed the restored nodes, each side ignores the other, and both serve. Only clocks could choose between them, and a wrong one would erase the true history.
 Nodes that joined after snapshots which went back in place are [B16's remainder](bug-16-abandoned-history.md), unless `recover` has forced the directory or removed them.
+The last repair has been read by an independent test, but not attacked.

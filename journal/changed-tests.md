@@ -601,7 +601,8 @@ An independent review checked each of these.
 | `FrontDoorTest.aKeyThatIsWatchedAgainIsCountedOnce` failed once, since a socket reports its memory just after it has written its replies. It now waits for the same bound | As strict. It fails if a repeated key is counted |
 
 The trace `split-ordered-before-the-child-runs` was then replaced, since a split now waits for its founders' reports. The same check found the new one with the same patch and the same monitor.
+An independent review confirmed that, and found `DossierTest`'s new field and the notaries of `CitedPlacesTest` as strict.
 
-# One more route of B28
+## One more route of B28
 
 `known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.

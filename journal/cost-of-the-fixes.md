@@ -27,4 +27,17 @@ The same command, on the same kind of machine, again with three runs of each com
 A commit now takes 13% more CPU and writes 32% more, and the median wait is 3.5 ms longer. The p99 shows no clear change. [B23's citations](bug-23-copies-of-running-nodes.md) are the likely cause of most of that, but the fixes were not timed one by one.
 One later change adds a few bytes to each answer of a replica, and was not timed. The ledger does not show the largest cost: [a pipeline of plain writes](bug-165-a-pipeline-ties-shards-together.md) to many slots is now up to 60 times slower.
 
-The later fixes of B23, B48, B70, B126 and B182 to B201 came after these runs, and are not in the figures. Their pages say what each costs.
+## The final code
+
+The same runs, with all fixes. Every audit passed.
+
+| | faa236d | 064227c |
+|---|---|---|
+| CPU for a commit, µs | 1,179 (1,176–1,208) | 1,408 (1,360–1,410) |
+| Bytes written for a commit | 7,902 (7,455–8,166) | 10,037 (9,708–10,133) |
+| Median wait of all requests, ms | 9.1 (8.9–10.3) | 15.1 (11.6–16.0) |
+| p99 of all requests, ms | 32 (31–36) | 148 (46–315) |
+| Runs within all the limits | 3 | 0 |
+
+A commit takes 19% more CPU and writes 27% more, and the median wait is 6 ms longer. **The p99 is much longer, and this machine no longer keeps the limits at 15,000 transfers a second.** Two of the runs had 14,000 and 48,000 resends,
+so the cluster was at the edge of overload. We did not trace which fix costs that. Each bug's page says what is known of its own cost.
