@@ -512,3 +512,47 @@ Both clusters drew the same id, because the lot depends only on the epoch until 
 **Left out, for lack of time:** 27 of the earlier faults, among them the 66 restarts, the old members in mid-move, the watches across a loss, and seven of the ten real losses. P66 to P69 and P71 to P77 were not exercised, and P56 only by the wide writes.
 P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried. The eight new faults were each run once, with no control, and not on a commit that has their bugs.
 In six of them the judged clients began only after `recover`, and in four of those the load before it was held against what `recover` said. No added fault met overload or wrong clocks.
+
+## The frozen list, after the fixes to B189 to B193 and the last parts of B23
+
+An independent test held 3b604f65 and then 064227c6 to the same 77 promises, with the same clients and an unchanged judge. In the store, the two commits differ by one line of the canvass.
+Each node was its own process, on four cores of a busy machine, with one run at a time, for 50 minutes in all.
+**The recorded runs had 1.6 million requests. The stock faults broke no promise. One new fault lost confirmed writes, both times that it was run: nodes that a restore has given up serve their own clients for a moment when they wake.**
+
+It added five faults:
+
+- **Three of four nodes freeze**, are given up by `recover`, and wake under load (B189). One of them is then started though it is described as removed (B191).
+- **Two nodes join after a backup**, get most replicas of each shard, and freeze. The backup is restored, `recover` is run, and they wake under load (B189).
+- **Every log is lost after a split**, and a lower split is asked for during `recover` (B192). A child with a drawn id is then moved (B190).
+- **Every log goes back to before a split**, which is made again without a `recover` (B193). A founder's folder is then offered under a new address (B191).
+- **A shard's nodes restart under load** while their link to another shard's leader is cut (B23).
+
+The first three runs had the seeds 651, 652 and 653, and all others had 654.
+
+| Run | Commit | Requests | Acknowledged writes traced | Result |
+|---|---|---|---|---|
+| Default acts | 3b604f65 | 937,617 | 135,314 | Held, with 53 promises exercised |
+| All twelve faults of disks | 3b604f65 | 518,447 | 64,641 | Held |
+| Ten power cuts of all nodes | 3b604f65 | 8,822 transfers | 7,271 | Held |
+| New: the three frozen nodes, and the two that joined | 3b604f65 | 24,308 | 3,680 | **The two that joined lost confirmed writes.** P28 and P41 were reported by mistakes of the check |
+| New: the lower split, and the split that is made again | 064227c6 | 17,564 | 2,672 | The first held. **P60 was reported** in the second, by a mistake of the check |
+| The two that joined, as a control in which no client connects to them | 064227c6 | 15,083 | 2,353 | Held |
+| The two that joined, again | 064227c6 | 14,431 | 2,040 | **Confirmed writes were lost again** |
+| The three frozen nodes, after the correction | 064227c6 | 8,806 | 1,247 | Held. All three exited with 0 |
+| New: the restart beside a cut link | 064227c6 | 32,658 | 3,932 | Held. The shard served after 3.4 s, while the link was still cut |
+| The canvass | 064227c6 | 12,328 | 1,825 | Held. No half transfer was shown before `recover`, which listed each one |
+| The split that is made again, after the correction | 064227c6 | 9,986 | 1,518 | Held |
+| The lagging replica in a canvass | 064227c6 | | | It was cut off when time ran out, and could not tell |
+
+**The lost writes.** The two nodes that woke were a majority of each shard in the history that had been given up, and clients still had connections to them. They answered `+COMMITTED` for 66 ids within 1.3 s of waking in one run, and for 112 within 2.4 s in the other.
+They then learned the cluster's topology and erased their replicas, and those writes with them. No link was cut, and no id had gone to another node. The control held, so B189's fix does protect the recovered cluster and its clients.
+The judge reported P1 to P4, P8 to P11, P19 to P22, P24 and P26 in both runs, and P15 and P18 in one each. That also breaks P6, and P53's promise that no later write is lost.
+At these commits `docs/running.md` admits this for nodes that `--lost` has named. But it says that a folder from a history which a restore gave up does no harm, and the known issues do not name this route of [B189](bug-189-given-up-nodes-overrule-a-recovery.md).
+
+**The mistakes of the check.** It started two nodes with a second garbage collector, so their JVMs refused to run, and that was reported as P41 and P60. It also did not tell the judge that woken nodes may stop, so their closed connections were reported as P28.
+Both mistakes were corrected, and the faults were run again with the same seed.
+
+**Left out, for lack of time:** all other faults that earlier sections added, among them the 27 that the last section left out and those behind B185 and B188. The single trials and `known-issues/run` were not run either.
+So the open bugs were not tried, and the promises that they break cannot be called kept. The three stock runs were not repeated at 064227c6. Two of B191's four parts were not tried, nor were B194 to B201.
+P56, P57 and P65 to P77 were not exercised. P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried.
+Only one new fault had a control, and none was run on a commit that has its bug. In four of them the judged clients began only after the loss. No added fault met overload or wrong clocks.
